@@ -36,12 +36,13 @@ type Config struct {
 type Settlement struct {
 	calls
 	sealed  map[keyspace.GroupID]*wire.SealedShard
-	horizon keyspace.Timestamp // The highest of any shard.
+	isStale map[keyspace.GroupID]bool // A loss of the shard is proven.
+	horizon keyspace.Timestamp        // The highest of any shard.
 }
 
 // New returns a run that has sent nothing yet.
 func New(config Config) *Settlement {
-	s := &Settlement{calls: calls{config: config}, sealed: map[keyspace.GroupID]*wire.SealedShard{}}
+	s := &Settlement{calls: calls{config: config}, sealed: map[keyspace.GroupID]*wire.SealedShard{}, isStale: map[keyspace.GroupID]bool{}}
 	for index := range config.ShardCount {
 		s.shards = append(s.shards, keyspace.GroupID(index+1))
 	}
@@ -69,12 +70,11 @@ func (s *Settlement) isBehindHorizon(shard keyspace.GroupID) bool {
 func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditReport, *wire.Error)) {
 	s.onFailure = func(failure *wire.Error) { done(nil, failure) }
 	report := &wire.AuditReport{LostAfterTs: make([]keyspace.Timestamp, s.config.ShardCount), LastTs: s.config.OracleFloor}
-	isStale := map[keyspace.GroupID]bool{}
 	s.scanUnsettled(func(batch []*evidence, resume func()) {
 		for _, txn := range batch {
 			result := decideTxn(txn, s.describePrimary(txn, nil))
 			for _, shard := range result.staleShards {
-				isStale[shard] = true
+				s.isStale[shard] = true
 			}
 			if len(result.lostShards) == 0 {
 				continue
@@ -90,7 +90,8 @@ func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditRe
 		resume()
 	}, func() {
 		for _, shard := range s.shards {
-			if report.LostAfterTs[shard-1] = s.sealed[shard].LostAfterTs; isStale[shard] || s.isBehindHorizon(shard) {
+			s.isStale[shard] = s.isStale[shard] || s.sealed[shard].IsStale || s.isBehindHorizon(shard)
+			if report.LostAfterTs[shard-1] = s.sealed[shard].LostAfterTs; s.isStale[shard] {
 				report.StaleShards = append(report.StaleShards, shard)
 			}
 		}
@@ -113,10 +114,9 @@ func (s *Settlement) Settle(closed []keyspace.GroupID, done func(*wire.Error)) {
 		for _, txn := range batch {
 			result := decideTxn(txn, s.describePrimary(txn, closed))
 			settled := &wire.SettledTxn{Txn: txn.AuditedTxn, CommitTs: result.commitTS, IsOutcomeUnknown: result.isOutcomeUnknown}
-			// A closed shard keeps its evidence. Its other locks cannot wait, because their primary records expire.
-			isEvidence := len(result.staleShards)+len(result.lostShards) > 0
+			// A closed shard keeps the evidence of a partly applied transaction. Its other locks cannot wait, because their primary records expire.
 			for _, shard := range result.undecidedShards {
-				if !isEvidence || !slices.Contains(closed, shard) {
+				if len(result.lostShards) == 0 || !slices.Contains(closed, shard) {
 					decisions[shard] = append(decisions[shard], settled)
 				}
 			}
@@ -125,7 +125,7 @@ func (s *Settlement) Settle(closed []keyspace.GroupID, done func(*wire.Error)) {
 			if len(decisions[shard]) == 0 {
 				return nil
 			}
-			return &wire.SettlementRequest{Step: &wire.SettlementRequest_Decide{Decide: &wire.DecideRequest{Txns: decisions[shard]}}}
+			return &wire.SettlementRequest{Step: &wire.SettlementRequest_Decide{Decide: &wire.DecideRequest{Txns: decisions[shard], IsStale: s.isStale[shard]}}}
 		}, nil, resume)
 	}, func() { s.reopenShards(closed, func() { done(nil) }) })
 }

@@ -16,11 +16,12 @@ import (
 // history is a cluster with its transactions and the reports of its recoveries.
 type history struct {
 	*cluster
-	txns        []*testTxn
-	partialTxns map[keyspace.Timestamp]*wire.PartialTxn
-	lostAfterTS map[keyspace.GroupID]keyspace.Timestamp // From the first report after a loss of the shard.
-	isLossy     map[keyspace.GroupID]bool
-	coverage    map[string]int
+	txns          []*testTxn
+	partialTxns   map[keyspace.Timestamp]*wire.PartialTxn
+	lostAfterTS   map[keyspace.GroupID]keyspace.Timestamp // From the first report after a loss of the shard.
+	isLossy       map[keyspace.GroupID]bool
+	refusedShards []keyspace.GroupID // The stale shards of the last audit, if it was refused.
+	coverage      map[string]int
 }
 
 func newHistory(c *cluster, coverage map[string]int) *history {
@@ -56,6 +57,10 @@ func (h *history) runRecovery(lostCounts map[keyspace.GroupID]int, acceptsLoss b
 	s, deadline := h.beginGeneration(lostCounts), h.loop.Now()+maxDuration
 	isDone := h.runSettlement(s, nil, func(report *wire.AuditReport) []keyspace.GroupID {
 		require.Subset(h.t, slices.Collect(maps.Keys(h.isLossy)), report.StaleShards)
+		require.Subset(h.t, report.StaleShards, h.refusedShards, "a refused loss must stay proven")
+		if h.refusedShards = report.StaleShards; acceptsLoss {
+			h.refusedShards = nil
+		}
 		h.coverage["proven loss"] += len(report.StaleShards)
 		for _, partial := range report.PartialTxns {
 			if h.partialTxns[partial.StartTs] == nil {
@@ -168,6 +173,33 @@ func (h *history) checkOpenShardsCommit(acceptsLoss bool) {
 		isClosed := !acceptsLoss && slices.ContainsFunc(txn.participants, func(shard keyspace.GroupID) bool { return h.isLossy[shard] })
 		require.Equal(h.t, !isClosed, txn.isAcknowledged, "txn %+v", txn)
 	}
+}
+
+// Only its lock below the horizon shows that a shard is stale, and the refused run finalizes that lock.
+func TestRefusedLossStaysProvenAfterItsLockIsFinalized(t *testing.T) {
+	h := newHistory(newCluster(t, 1, 2), map[string]int{})
+	setWatermarks := func(watermarks *wire.Watermarks) {
+		for _, r := range h.replicas {
+			r.SetWatermarks(watermarks)
+		}
+	}
+	txn := h.startTxn(2)
+	secondary := 3 - txn.primaryShard
+	h.waitUntil(func() bool { return h.replicas[0].Report().LockCount+h.replicas[1].Report().LockCount == 2 })
+	setWatermarks(&wire.Watermarks{SafePoint: txn.startTS + 1})
+	h.loop.Advance(time.Millisecond)
+	entryCount := len(h.replicas[secondary-1].log)
+	h.loop.Advance(time.Second)
+	setWatermarks(&wire.Watermarks{Horizon: txn.startTS + 1})
+	h.loop.Advance(time.Second)
+
+	h.runRecovery(map[keyspace.GroupID]int{secondary: len(h.replicas[secondary-1].log) - entryCount}, false, time.Minute)
+	require.Equal(t, []keyspace.GroupID{secondary}, h.refusedShards)
+	require.Zero(t, h.replicas[secondary-1].Report().LockCount)
+	h.runRecovery(nil, false, time.Minute)
+	require.True(t, h.replicas[secondary-1].Report().IsClosed)
+	h.runRecovery(nil, true, time.Minute)
+	h.checkTxn(txn)
 }
 
 func TestAuditOfAnEmptyShardListsEachTxnOnceAcrossPages(t *testing.T) {

@@ -61,14 +61,17 @@ func (l *leader) handleSettlement(r request, settlement *wire.SettlementRequest)
 	case *wire.SettlementRequest_GetRecords:
 		l.handleGetRecords(r, step.GetRecords)
 	case *wire.SettlementRequest_Decide:
+		next := l.seal.CloneVT()
+		next.IsStale = next.IsStale || step.Decide.GetIsStale()
+		l.proposeSeal(next, newInternalRequest(new(wire.Request)))
 		for _, settled := range step.Decide.GetTxns() {
 			l.proposeSettledTxn(settled)
 		}
-		l.proposeSeal(l.seal.SealState, r) // It changes nothing, and is applied after the decisions.
+		l.proposeSeal(next, r) // It changes nothing, and is applied after the decisions.
 	case *wire.SettlementRequest_Reopen:
 		next := l.seal.CloneVT()
 		if next.IsSealed {
-			next.IsSealed, next.MinStartTs = false, max(next.MinStartTs, step.Reopen.GetMinStartTs())
+			next.IsSealed, next.IsStale, next.MinStartTs = false, false, max(next.MinStartTs, step.Reopen.GetMinStartTs())
 			next.LostOutcomeHorizon = max(next.LostOutcomeHorizon, step.Reopen.GetLostOutcomeHorizon())
 		}
 		l.proposeSeal(next, r)
@@ -108,6 +111,7 @@ func (l *leader) completeSeal(r request) {
 	replyToSettlement(r, &wire.SettlementResponse{Sealed: &wire.SealedShard{
 		CompleteThroughTs: l.appliedSeal.CompleteThroughTs,
 		RecordFloor:       l.locks.getOldestStartTS(max(l.watermarks.SafePoint, l.appliedSeal.MinStartTs)),
+		IsStale:           l.appliedSeal.IsStale,
 		Horizon:           l.watermarks.Horizon,
 		LostAfterTs:       l.locks.getOldestStartTS(l.appliedSeal.CompleteThroughTs),
 	}})

@@ -332,7 +332,9 @@ type SealedShard struct {
 	// As in Watermarks.
 	Horizon uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Every commit that would follow the end of the shard's log has a higher timestamp.
-	LostAfterTs   uint64 `protobuf:"varint,4,opt,name=lost_after_ts,json=lostAfterTs,proto3" json:"lost_after_ts,omitempty"`
+	LostAfterTs uint64 `protobuf:"varint,4,opt,name=lost_after_ts,json=lostAfterTs,proto3" json:"lost_after_ts,omitempty"`
+	// As in SealState.
+	IsStale       bool `protobuf:"varint,5,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,13 @@ func (x *SealedShard) GetLostAfterTs() uint64 {
 		return x.LostAfterTs
 	}
 	return 0
+}
+
+func (x *SealedShard) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 // ListUnsettledRequest asks for the transactions that have a lock on the shard, or that it has committed above
@@ -690,8 +699,10 @@ func (x *AuditedRecord) GetCommitTs() uint64 {
 
 // DecideRequest is answered once all decisions are applied.
 type DecideRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txns          []*SettledTxn          `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txns  []*SettledTxn          `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	// First sets SealState.is_stale.
+	IsStale       bool `protobuf:"varint,2,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +742,13 @@ func (x *DecideRequest) GetTxns() []*SettledTxn {
 		return x.Txns
 	}
 	return nil
+}
+
+func (x *DecideRequest) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 // SettledTxn ends the lock of txn. A shard without a record stores one, which has no writes.
@@ -862,8 +880,10 @@ type SealState struct {
 	MinStartTs uint64 `protobuf:"varint,4,opt,name=min_start_ts,json=minStartTs,proto3" json:"min_start_ts,omitempty"`
 	// Like Watermarks.outcome_horizon for a transaction without a primary record, but it drops no record.
 	LostOutcomeHorizon uint64 `protobuf:"varint,5,opt,name=lost_outcome_horizon,json=lostOutcomeHorizon,proto3" json:"lost_outcome_horizon,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An audit has proved a loss, whose evidence the later decisions may have erased. Reopening clears it.
+	IsStale       bool `protobuf:"varint,6,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealState) Reset() {
@@ -929,6 +949,13 @@ func (x *SealState) GetLostOutcomeHorizon() uint64 {
 		return x.LostOutcomeHorizon
 	}
 	return 0
+}
+
+func (x *SealState) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 // AuditReport is the result of comparing the records of all sealed shards.
@@ -1102,12 +1129,13 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\x06sealed\x18\x01 \x01(\v2\x19.primakv.wire.SealedShardR\x06sealed\x129\n" +
 	"\tunsettled\x18\x02 \x01(\v2\x1b.primakv.wire.UnsettledPageR\tunsettled\x125\n" +
 	"\arecords\x18\x03 \x03(\v2\x1b.primakv.wire.AuditedRecordR\arecords\"\r\n" +
-	"\vSealRequest\"\x9e\x01\n" +
+	"\vSealRequest\"\xb9\x01\n" +
 	"\vSealedShard\x12.\n" +
 	"\x13complete_through_ts\x18\x01 \x01(\x04R\x11completeThroughTs\x12!\n" +
 	"\frecord_floor\x18\x02 \x01(\x04R\vrecordFloor\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\"\n" +
-	"\rlost_after_ts\x18\x04 \x01(\x04R\vlostAfterTs\"\x85\x01\n" +
+	"\rlost_after_ts\x18\x04 \x01(\x04R\vlostAfterTs\x12\x19\n" +
+	"\bis_stale\x18\x05 \x01(\bR\aisStale\"\x85\x01\n" +
 	"\x14ListUnsettledRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x12.\n" +
@@ -1127,9 +1155,10 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\x04txns\x18\x01 \x03(\v2\x18.primakv.wire.AuditedTxnR\x04txns\"]\n" +
 	"\rAuditedRecord\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.primakv.wire.RecordStateR\x05state\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"=\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"X\n" +
 	"\rDecideRequest\x12,\n" +
-	"\x04txns\x18\x01 \x03(\v2\x18.primakv.wire.SettledTxnR\x04txns\"\x83\x01\n" +
+	"\x04txns\x18\x01 \x03(\v2\x18.primakv.wire.SettledTxnR\x04txns\x12\x19\n" +
+	"\bis_stale\x18\x02 \x01(\bR\aisStale\"\x83\x01\n" +
 	"\n" +
 	"SettledTxn\x12*\n" +
 	"\x03txn\x18\x01 \x01(\v2\x18.primakv.wire.AuditedTxnR\x03txn\x12\x1b\n" +
@@ -1138,7 +1167,7 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\rReopenRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x120\n" +
-	"\x14lost_outcome_horizon\x18\x02 \x01(\x04R\x12lostOutcomeHorizon\"\xcc\x01\n" +
+	"\x14lost_outcome_horizon\x18\x02 \x01(\x04R\x12lostOutcomeHorizon\"\xe7\x01\n" +
 	"\tSealState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1147,7 +1176,8 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\x13complete_through_ts\x18\x03 \x01(\x04R\x11completeThroughTs\x12 \n" +
 	"\fmin_start_ts\x18\x04 \x01(\x04R\n" +
 	"minStartTs\x120\n" +
-	"\x14lost_outcome_horizon\x18\x05 \x01(\x04R\x12lostOutcomeHorizon\"\xd6\x01\n" +
+	"\x14lost_outcome_horizon\x18\x05 \x01(\x04R\x12lostOutcomeHorizon\x12\x19\n" +
+	"\bis_stale\x18\x06 \x01(\bR\aisStale\"\xd6\x01\n" +
 	"\vAuditReport\x12!\n" +
 	"\fstale_shards\x18\x01 \x03(\rR\vstaleShards\x12\"\n" +
 	"\rlost_after_ts\x18\x02 \x03(\x04R\vlostAfterTs\x12\x17\n" +

@@ -137,6 +137,7 @@ func (m *SealedShard) CloneVT() *SealedShard {
 	r.RecordFloor = m.RecordFloor
 	r.Horizon = m.Horizon
 	r.LostAfterTs = m.LostAfterTs
+	r.IsStale = m.IsStale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -266,6 +267,7 @@ func (m *DecideRequest) CloneVT() *DecideRequest {
 		return (*DecideRequest)(nil)
 	}
 	r := new(DecideRequest)
+	r.IsStale = m.IsStale
 	if rhs := m.Txns; rhs != nil {
 		tmpContainer := make([]*SettledTxn, len(rhs))
 		for k, v := range rhs {
@@ -331,6 +333,7 @@ func (m *SealState) CloneVT() *SealState {
 	r.CompleteThroughTs = m.CompleteThroughTs
 	r.MinStartTs = m.MinStartTs
 	r.LostOutcomeHorizon = m.LostOutcomeHorizon
+	r.IsStale = m.IsStale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -675,6 +678,16 @@ func (m *SealedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStale {
+		i--
+		if m.IsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LostAfterTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAfterTs))
 		i--
@@ -1004,6 +1017,16 @@ func (m *DecideRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStale {
+		i--
+		if m.IsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Txns) > 0 {
 		for iNdEx := len(m.Txns) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Txns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1149,6 +1172,16 @@ func (m *SealState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStale {
+		i--
+		if m.IsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.LostOutcomeHorizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostOutcomeHorizon))
@@ -1489,6 +1522,9 @@ func (m *SealedShard) SizeVT() (n int) {
 	if m.LostAfterTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostAfterTs))
 	}
+	if m.IsStale {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1608,6 +1644,9 @@ func (m *DecideRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsStale {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1668,6 +1707,9 @@ func (m *SealState) SizeVT() (n int) {
 	}
 	if m.LostOutcomeHorizon != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostOutcomeHorizon))
+	}
+	if m.IsStale {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2327,6 +2369,26 @@ func (m *SealedShard) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3040,6 +3102,26 @@ func (m *DecideRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3402,6 +3484,26 @@ func (m *SealState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4528,6 +4630,26 @@ func (m *SealedShard) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5241,6 +5363,26 @@ func (m *DecideRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5603,6 +5745,26 @@ func (m *SealState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
