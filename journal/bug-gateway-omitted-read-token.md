@@ -29,6 +29,11 @@ Only the last was built.
 - The read that begins a transaction is not registered: the gateway chooses the primary key afterwards, and puts the token's hash into it. A caller cannot lose that, as it could a part of the `txn` text.
   A single `Read` or `Scan` therefore needs no second shard and no memory. A token that covers nothing, as an idle worker's does, is ignored.
 
+**A wrong guess.** A commit without that first token at first got `invalid_argument`, since its caller certainly had the token. The outage tests of the example workers then failed: the workers scan again after passing an entry, and send only
+the last token. Such a commit now aborts. Its rerun starts with `Begin`, so all of its reads are registered, and it commits.
+
+With a floor of 0 on a new leader, which is the third design above, `TestLeaderChangeBetweenTwoReadsHidesNeither` commits a stale read.
+
 ## Costs
 
 | call | added round trips between nodes, none replicated |

@@ -88,7 +88,11 @@ func commitWithAllReads(ctx context.Context, cluster *client.Client, id coordina
 ) error {
 	digest, lacksFirstRead := digestReadTokens(id, tokens)
 	if lacksFirstRead {
-		return newArgumentError("read_tokens lacks the token of the Read or Scan that began the transaction")
+		// This aborts the transaction unless it is decided. Its rerun starts with Begin, and so registers every read.
+		if err := commit(reads, readregistry.UnknownDigest); err != nil {
+			return fmt.Errorf("read_tokens lacks the token of the Read or Scan that began the transaction: %w", err)
+		}
+		return nil
 	}
 	err := commit(reads, digest)
 	for errors.Is(err, coordinator.ErrReadsOmitted) { // It repeats only if a concurrent read registers another token.

@@ -38,16 +38,28 @@ func TestNoReadsDoesNotSkipTheValidationOfAOnePhaseCommit(t *testing.T) {
 	requireCode(t, connect.CodeAborted, err)
 }
 
-func TestCommitWithoutTheTokenOfItsFirstReadIsRefused(t *testing.T) {
+func TestCallerThatOmitsTheTokenOfItsFirstReadCommitsInItsRerun(t *testing.T) {
+	h := startHarness(t)
+	runAttempt := func(txn string) (string, error) {
+		second := h.read(h.read(txn, "a").Txn, "b")
+		_, err := h.commit(&api.CommitRequest{Txn: second.Txn, ReadTokens: [][]byte{second.ReadToken}, Mutations: []*api.Mutation{newPut("c", "")}})
+		return second.Txn, err
+	}
+	txn, err := runAttempt("")
+	requireCode(t, connect.CodeAborted, err)
+	require.ErrorContains(t, err, "that began the transaction")
+	require.Equal(t, api.State_ABORTED, h.getState(txn))
+	_, err = runAttempt(h.begin())
+	require.NoError(t, err)
+}
+
+func TestRepeatedAndEmptyReadsNeedNoTokensOfTheirOwn(t *testing.T) {
 	h := startHarness(t)
 	first := h.read("", "a")
-	second := h.read(first.Txn, "b")
-	request := &api.CommitRequest{Txn: first.Txn, ReadTokens: [][]byte{second.ReadToken}, Mutations: []*api.Mutation{newPut("c", "")}}
-	_, err := h.commit(request)
-	requireCode(t, connect.CodeInvalidArgument, err)
-	require.ErrorContains(t, err, "that began the transaction")
-	request.ReadTokens = append(request.ReadTokens, h.read(first.Txn, "a").ReadToken, second.ReadToken)
-	_, err = h.commit(request)
+	h.read(first.Txn, "a")
+	h.scan(&api.ScanRequest{Txn: first.Txn, Prefix: "none/", SkipLocked: true})
+	tokens := [][]byte{h.read(first.Txn, "b").ReadToken, first.ReadToken, h.read(first.Txn, "b").ReadToken}
+	_, err := h.commit(&api.CommitRequest{Txn: first.Txn, ReadTokens: tokens, Mutations: []*api.Mutation{newPut("c", "")}})
 	require.NoError(t, err)
 }
 

@@ -38,8 +38,9 @@ func TestLostCommitResponseIsAnUnknownOutcome(t *testing.T) {
 		return fmt.Sprintf("t1.%d.%s", startTS, base64.RawURLEncoding.EncodeToString(parsed.Primary))
 	}
 	cli.requireFailure(exitUsage, "damaged", "abort", id[:len(id)-4])
-	cli.requireFailure(exitFailure, "no checksum and no record", "abort", formatV1(parsed.StartTS/10))
-	cli.requireFailure(exitConflict, "committed", "abort", formatV1(parsed.StartTS))
+	cli.requireFailure(exitUsage, "earlier version", "abort", formatV1(parsed.StartTS/10))
+	cli.requireFailure(exitUsage, "earlier version", "abort", formatV1(parsed.StartTS))
+	cli.requireFailure(exitConflict, "committed", "abort", id)
 }
 
 func TestAdviceAfterALostCommitRequestSettlesTheOutcome(t *testing.T) {

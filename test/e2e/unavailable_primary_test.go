@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv"
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
@@ -26,10 +28,12 @@ import (
 // primaryInjector sets the primary key of one transaction, as if the gateway had drawn it just before its shard failed.
 type primaryInjector struct {
 	t *testing.T
-	// method is Scan for the transaction that the call begins, and Commit for its next_txn.
-	method string
+	// step is "read" for the transaction that a Scan begins, "claim" for that of a Commit, and "complete" for its next_txn.
+	step string
 	// primary is reset by the first such call that a node answers.
 	primary atomic.Pointer[string]
+	// txnReplacer is set by the step "claim", and applies to every later request.
+	txnReplacer atomic.Pointer[strings.Replacer]
 }
 
 // startProxies returns the address of a proxy for each of endpoints.
@@ -38,7 +42,11 @@ func (i *primaryInjector) startProxies(endpoints []string) (addresses []string) 
 		server := httptest.NewServer(&httputil.ReverseProxy{
 			Rewrite: func(request *httputil.ProxyRequest) {
 				request.Out.URL.Scheme, request.Out.URL.Host = "http", endpoint
-				i.rewriteRequest(request.Out)
+				if i.step == "claim" {
+					i.replaceCommittedTxn(request.Out)
+				} else {
+					i.rewriteRequest(request.Out)
+				}
 			},
 			ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 		})
@@ -50,7 +58,7 @@ func (i *primaryInjector) startProxies(endpoints []string) (addresses []string) 
 
 func (i *primaryInjector) rewriteRequest(request *http.Request) {
 	primary := i.primary.Load()
-	if primary == nil || path.Base(request.URL.Path) != i.method {
+	if primary == nil || path.Base(request.URL.Path) != map[string]string{"read": "Scan", "complete": "Commit"}[i.step] {
 		return
 	}
 	gateway := api.NewGatewayClient(http.DefaultClient, "http://"+request.URL.Host)
@@ -61,7 +69,7 @@ func (i *primaryInjector) rewriteRequest(request *http.Request) {
 	i.primary.Store(nil)
 	var fields map[string]json.RawMessage
 	assert.NoError(i.t, json.NewDecoder(request.Body).Decode(&fields))
-	if i.method == "Scan" {
+	if i.step == "read" {
 		fields["txn"], err = json.Marshal(begun.Txn)
 	} else {
 		fields["nextPrimaryBytes"], err = json.Marshal([]byte(*primary))
@@ -72,10 +80,29 @@ func (i *primaryInjector) rewriteRequest(request *http.Request) {
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 }
 
+// replaceCommittedTxn changes the primary of the first Commit's transaction, as if its shard had failed after the last read.
+func (i *primaryInjector) replaceCommittedTxn(request *http.Request) {
+	if request.Body == nil {
+		return
+	}
+	body, _ := io.ReadAll(request.Body) // It fails if the worker has left the call.
+	var commit struct{ Txn primakv.TxnID }
+	if primary := i.primary.Load(); primary != nil && path.Base(request.URL.Path) == "Commit" && assert.NoError(i.t, json.Unmarshal(body, &commit)) {
+		injected := commit.Txn
+		injected.Primary = []byte(*primary)
+		i.txnReplacer.Store(strings.NewReplacer(commit.Txn.String(), injected.String()))
+		i.primary.Store(nil)
+	}
+	if replacer := i.txnReplacer.Load(); replacer != nil {
+		body = []byte(replacer.Replace(string(body)))
+	}
+	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+}
+
 func TestExampleWorkersLeaveACommitWhosePrimaryIsUnavailable(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	for step, method := range map[string]string{"claim": "Scan", "complete": "Commit"} {
+	for step, expectedMethod := range map[string]string{"read": "Begin", "claim": "Abort", "complete": "Abort"} {
 		for interpreter := range workerScripts {
 			t.Run(step+"/"+interpreter, func(t *testing.T) {
 				t.Parallel()
@@ -85,7 +112,7 @@ func TestExampleWorkersLeaveACommitWhosePrimaryIsUnavailable(t *testing.T) {
 				var err error
 				queue.Queue, err = jobqueue.New(jobqueue.Config{Prefix: queuePrefix, LeaseDuration: time.Hour})
 				require.NoError(t, err)
-				injector := &primaryInjector{t: t, method: method}
+				injector := &primaryInjector{t: t, step: step}
 				worker := startExampleWorker(cli, interpreter, "run", injector.startProxies(cluster.Endpoints()))
 				waitUntil(t, "the worker waits on a watch", worker.proxy.isClientWaiting)
 				outage := queueOutage{sharedQueue: queue, isAvailable: killMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", "{c0:"+queueTenant+"}")}
@@ -103,8 +130,8 @@ func TestExampleWorkersLeaveACommitWhosePrimaryIsUnavailable(t *testing.T) {
 					return id
 				}
 				enqueueFinishableJob()
-				waitUntil(t, "the worker calls Abort", func() bool {
-					return slices.ContainsFunc(worker.proxy.listCalls(), func(call gatewayCall) bool { return call.method == "Abort" })
+				waitUntil(t, "the worker calls "+expectedMethod, func() bool {
+					return slices.ContainsFunc(worker.proxy.listCalls(), func(call gatewayCall) bool { return call.method == expectedMethod })
 				})
 				id := enqueueFinishableJob()
 				waitUntil(t, "the second job is finished", func() bool { return queue.getJob(id).State == jobqueue.Finished })

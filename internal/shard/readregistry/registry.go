@@ -38,8 +38,12 @@ type Token struct {
 // Digest identifies a set of tokens. It is odd, so that 0 can mean no set.
 type Digest uint64
 
-// EmptyDigest is that of no token.
-const EmptyDigest Digest = 1
+const (
+	// EmptyDigest is that of no token.
+	EmptyDigest Digest = 1
+	// UnknownDigest is sent by a commit that is known to lack a read which no registry has.
+	UnknownDigest Digest = 2
+)
 
 // Add returns the digest of the set of d with one more token.
 func (d Digest) Add(hash uint64) Digest { return d + Digest(hash<<1) }
@@ -148,7 +152,7 @@ func (r *Registry) Check(startTS keyspace.Timestamp, digest Digest) Coverage {
 	switch txn, exists := r.txns.Get(startTS); {
 	case exists && txn.digest == digest, !exists && startTS > r.floor && digest == EmptyDigest:
 		return Complete
-	case exists && !txn.lacksContent:
+	case exists && !txn.lacksContent && digest != UnknownDigest:
 		return Incomplete
 	}
 	return Unknown
