@@ -11,9 +11,11 @@ import (
 // Recover runs generation.Recover with the client's loop, router and clock in config. It needs no quorum.
 // It must return before Close.
 func (c *Client) Recover(ctx context.Context, config generation.Config) (result generation.Result, err error) {
-	if _, err := c.fetchEndpointMaps(ctx); err != nil {
+	waitForEndpoints, err := c.fetchEndpointMaps(ctx)
+	if err != nil {
 		return result, err
 	}
+	waitForEndpoints() // One may be a node that only lost nodes know.
 	config.Loop, config.Router, config.Time = c.caller.Loop, c.caller.Router, time.Now()
 	var run *generation.Run
 	done := make(chan struct{})

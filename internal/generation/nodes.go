@@ -73,7 +73,7 @@ func (r *Run) findLostNodes() (lost []*wire.Node, err error) {
 	return lost, err
 }
 
-// chooseSurvivors checks the inspections. A node that runs without an identity is neither a survivor nor retired, and joins later.
+// chooseSurvivors checks the inspections.
 func (r *Run) chooseSurvivors() error {
 	lost, err := r.findLostNodes()
 	if err != nil {
@@ -91,24 +91,25 @@ func (r *Run) chooseSurvivors() error {
 			r.result.RetiredNodes = append(r.result.RetiredNodes, node)
 		case found.failure != nil:
 			silentAddresses, firstFailure = append(silentAddresses, node.Address), cmp.Or(firstFailure, found.failure)
-		case found.Report == nil:
-		case found.ClusterMap.Generation < r.newestMap.Generation && !HasPromised(found.Promises, r.newestMap.Generation):
+		case len(found.Logs) > 0 && found.ClusterMap.Generation < r.newestMap.Generation && !hasPromised(found.Promises, r.newestMap.Generation):
 			return fmt.Errorf("the data directory of node %d at %s predates an earlier recovery; stop the node, and name it in --lost", node.Id, node.Address)
 		default:
 			r.survivors = append(r.survivors, node)
 		}
 	}
-	switch {
-	case len(silentAddresses) > 0:
+	if len(silentAddresses) > 0 {
 		return fmt.Errorf("%w; start %s, or add that to --lost (%s: %s)", ErrNodeUnavailable, strings.Join(silentAddresses, ","), silentAddresses[0], firstFailure.Message)
-	case len(r.survivors) == 0:
-		return fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
 	}
 	return nil
 }
 
-// HasPromised reports whether one of promises is for generation.
-func HasPromised(promises []*wire.GenerationPromise, generation uint64) bool {
+// listInitializedSurvivors omits those that have yet to join. After the freeze, they can get data only in the new generation.
+func (r *Run) listInitializedSurvivors() []*wire.Node {
+	return slices.DeleteFunc(slices.Clone(r.survivors), func(node *wire.Node) bool { return r.inspections[node.Id].ClusterMap == nil })
+}
+
+// hasPromised reports whether one of promises is for generation.
+func hasPromised(promises []*wire.GenerationPromise, generation uint64) bool {
 	return slices.ContainsFunc(promises, func(promise *wire.GenerationPromise) bool { return promise.Generation == generation })
 }
 
@@ -138,7 +139,7 @@ func (r *Run) callNode(node *wire.Node, request *wire.RecoveryRequest, deadline 
 	}
 	r.config.Router.CallNode(node.Address, wrapRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recovery{Recovery: request}}), attemptTimeout, func(response *wire.Response) {
 		found, failure := response.GetAdmin().GetInspection(), response.Error
-		if report := found.GetReport(); report != nil && report.NodeId != node.Id {
+		if report := found.GetReport(); report.GetNodeId() != 0 && report.NodeId != node.Id {
 			failure = rpc.Errorf(wire.ErrorCode_CONFLICT, "the address leads to node %d", report.NodeId)
 		}
 		if found.GetClusterMap().GetVersion() >= r.newestMap.Version {

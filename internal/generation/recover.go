@@ -130,11 +130,15 @@ func (r *Run) continueWith(next func()) func(error) {
 
 // makePlan plans generation from the latest inspections. It fails if that needs Config.AcceptsDataLoss.
 func (r *Run) makePlan(generation uint64) (*Plan, error) {
+	survivors := r.listInitializedSurvivors()
+	if len(survivors) == 0 {
+		return nil, fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
+	}
 	var logs []*wire.ReplicaLog
-	for _, node := range r.survivors {
+	for _, node := range survivors {
 		logs = append(logs, r.inspections[node.Id].Logs...)
 	}
-	plan := NewPlan(r.newestMap, generation, listNodeIDs(r.result.RetiredNodes), listNodeIDs(r.survivors), logs)
+	plan := NewPlan(r.newestMap, generation, listNodeIDs(r.result.RetiredNodes), listNodeIDs(survivors), logs)
 	if r.result.LossyShards = plan.ClusterMap.PendingRecovery.LossyShards; len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss {
 		return nil, &DataLossError{Shards: r.result.LossyShards}
 	}
@@ -189,7 +193,7 @@ func (r *Run) withdraw(cause error) {
 }
 
 func (r *Run) start(plan *Plan) {
-	r.result.Generation = r.promise.Generation
+	r.result.Generation, r.survivors = r.promise.Generation, r.listInitializedSurvivors()
 	r.callSurvivors(func(node *wire.Node) *wire.RecoveryRequest {
 		start := &wire.StartGenerationRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, ClusterMap: plan.ClusterMap, Restarts: plan.ListRestarts(node.Id)}
 		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Start{Start: start}}

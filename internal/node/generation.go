@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
@@ -22,7 +21,7 @@ type recoveryParticipant struct {
 	// withdrawnRunIDs keeps a delayed FreezeRequest from renewing its promise.
 	withdrawnRunIDs []uint64
 	startedRunID    uint64
-	// isStarting means that the identity has a generation that is not durable yet, and that the host has not started.
+	// isStarting means that the node is leaving its generation.
 	isStarting bool
 	// frozenLogs is the latest answer to a FreezeRequest.
 	frozenLogs []*wire.ReplicaLog
@@ -33,10 +32,8 @@ func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
 		call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Inspection{Inspection: inspection}})
 	}
 	switch host := n.host.Load(); {
-	case host == nil && request.GetInspect():
-		replyWith(new(wire.NodeInspection))
-	case host == nil && request.GetWithdraw() != nil:
-		call.Reply(new(wire.Response))
+	case host == nil && request.GetStart() == nil:
+		replyWith(&wire.NodeInspection{Report: &wire.NodeReport{ProcessId: n.getProcessID()}})
 	case host == nil:
 		call.Fail(describeUninitialized(wire.ErrorCode_CONFLICT))
 	case n.participant.isStarting || n.identity.record.Phase != wire.InitPhase_PHASE_INITIALIZED:
@@ -134,16 +131,23 @@ func (n *Node) handleStartGeneration(call rpc.Call, host *multiraft.Host, reques
 	case !n.isValidStart(request):
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the plan of generation %d does not match node %d", request.Promise.Generation, n.identity.record.NodeId))
 	default:
-		n.config.Logger.Warn("starting a new generation", "generation", request.Promise.Generation)
-		n.participant.isStarting = true
-		n.savePromises(nil, request.ClusterMap, func() {
-			n.participant = recoveryParticipant{withdrawnRunIDs: n.participant.withdrawnRunIDs, startedRunID: request.Promise.RunId}
-			n.publishClusterMap(request.ClusterMap)
-			host.StartGeneration(request.ClusterMap, request.Restarts)
-			n.reportSoon()
+		n.startGeneration(host, request.ClusterMap, request.Restarts, func() {
+			n.participant.startedRunID = request.Promise.RunId
 			call.Reply(new(wire.Response))
 		})
 	}
+}
+
+func (n *Node) startGeneration(host *multiraft.Host, clusterMap *wire.ClusterMap, restarts []*wire.GroupRestart, done func()) {
+	n.config.Logger.Warn("starting a new generation", "generation", clusterMap.Generation)
+	n.participant.isStarting = true
+	n.savePromises(nil, clusterMap, func() {
+		n.participant.isStarting, n.participant.frozenLogs = false, nil
+		n.publishClusterMap(clusterMap)
+		host.StartGeneration(clusterMap, restarts)
+		n.reportSoon()
+		done()
+	})
 }
 
 func (n *Node) isValidStart(request *wire.StartGenerationRequest) bool {
@@ -158,11 +162,23 @@ func (n *Node) isValidStart(request *wire.StartGenerationRequest) bool {
 }
 
 // retireIfExcluded takes a map of another generation. A node that has promised it waits for the run, or for the next.
+// One without data, which was joining during the recovery, has nothing to retire.
 func (n *Node) retireIfExcluded(clusterMap *wire.ClusterMap) {
-	if clusterMap.Generation < n.identity.record.ClusterMap.Generation || generation.HasPromised(n.identity.record.Promises, clusterMap.Generation) || n.dropRetiredID() {
+	host, record := n.host.Load(), n.identity.record
+	if n.participant.isStarting || clusterMap.Generation <= max(record.ClusterMap.Generation, n.getLatestPromise().GetGeneration()) {
 		return
 	}
-	n.host.Load().Freeze()
-	n.config.OnFailure(fmt.Errorf("%w: `primakv recover` has continued cluster %s without it; it keeps its data, which may include writes that the cluster has lost; "+
-		"to add the node again, start it on an empty directory with --join", ErrRetired, clusterMap.ClusterId))
+	n.participant.isStarting = true
+	host.Freeze()
+	n.inspect(host, func(inspection *wire.NodeInspection) {
+		switch {
+		case len(inspection.Logs) > 0:
+			n.config.OnFailure(fmt.Errorf("%w: `primakv recover` has continued cluster %s without it; it keeps its data, which may include writes that the cluster has lost; "+
+				"to add the node again, start it on an empty directory with --join", ErrRetired, clusterMap.ClusterId))
+		case placement.FindAddress(clusterMap, n.config.Address).GetId() == record.NodeId:
+			n.startGeneration(host, clusterMap, nil, func() {})
+		default:
+			n.eraseIdentity()
+		}
+	})
 }

@@ -261,10 +261,13 @@ func TestOracleRepeatsNoTimestampAfterARecovery(t *testing.T) {
 
 // No survivor knows of node 4, so node 5 gets its ID.
 func TestNodeWhoseRegistrationIsLostIsRetired(t *testing.T) {
-	c := startCluster(t, 3, 1, Config{})
+	c := startCluster(t, 3, 1, Config{ReplaceAfter: 5 * time.Second})
 	c.stopNode(1)
 	c.startEmptyNode(4, 2)
-	c.waitUntil(time.Millisecond, func() bool { return c.getNode(4).GetStatus().Report.NodeId == 4 })
+	c.waitUntil(time.Second, func() bool {
+		replicas := c.getNode(4).GetStatus().Report.Replicas
+		return len(replicas) > 0 && replicas[0].Status.LastIndex > 0
+	})
 	lostVersion := c.stopNode(4).ClusterMap().Version
 	c.stopNode(2)
 	c.stopNode(3)
@@ -401,4 +404,59 @@ func TestInterruptedRecoverStillReportsItsLoss(t *testing.T) {
 		c.recoverWithLoss(2, 3)
 		require.NotEmpty(t, c.getStatus().Losses, "after %v", delay)
 	}
+}
+
+// Node 2 has taken its ID on an empty disk. Its directory then misses the recovery, as if it had joined meanwhile.
+func TestNodeWithoutDataAdoptsAGenerationThatItHasMissed(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.restartNode(1)
+	c.startEmptyNode(2, 1)
+	c.scheduler.Advance(5 * time.Second)
+	joined := c.copyDisk(2)
+	c.recoverWithLoss(3)
+	c.stopNode(2)
+	require.NoError(t, c.startNode(2, joined))
+	require.Len(t, c.waitUntilReady().Shards[0].NodeIds, 2)
+	require.NoError(t, c.getNode(2).failure)
+}
+
+func TestNodeThatJoinsBetweenInspectionAndFreezeSurvives(t *testing.T) {
+	c := startCluster(t, 5, 4, Config{})
+	c.getNode(5).resumeAt = time.Hour // The inspection waits for it.
+	c.scheduler.Advance(10 * time.Second)
+	c.startEmptyNode(4, 1)
+	c.recoverWithLoss(5)
+	c.stopNode(5)
+	c.waitUntilReady()
+	require.NoError(t, c.getNode(4).failure)
+}
+
+// Nothing shows that a disk of shard 1 is stale, but shard 2 has committed a transaction that it lacks.
+func TestProvenLossKeepsOnlyItsShardClosed(t *testing.T) {
+	c := startCluster(t, 11, 2, Config{})
+	dead, stale, lagging := c.listShardMembers()
+	staleCopy := c.copyDisk(stale)
+	c.stopNode(lagging)
+	startTS, primary := c.getTimestamp(), c.findKey(1)
+	require.Nil(t, c.prewriteValue(1, startTS, "new", 1, 2))
+	require.Nil(t, c.prewriteValue(2, startTS, "new", 1, 2))
+	commitTS := c.getTimestamp()
+	require.Nil(t, c.callLeader(&wire.Request{Group: 1, Body: &wire.Request_Commit{Commit: &wire.CommitRequest{StartTs: startTS, Primary: primary, CommitTs: commitTS}}}).Error)
+	require.Nil(t, c.callLeader(&wire.Request{Group: 2, Body: &wire.Request_Finalize{Finalize: &wire.FinalizeRequest{StartTs: startTS, Primary: primary, State: wire.TxnState_COMMITTED, CommitTs: commitTS}}}).Error)
+	c.stopNode(dead)
+	c.stopNode(stale)
+	require.NoError(t, c.startNode(stale, staleCopy))
+	c.restartNode(lagging)
+
+	for range 2 {
+		require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, IsProven: true}, c.tryRecover(dead))
+		require.NotNil(t, c.prewriteValue(1, c.getTimestamp(), "refused", 1))
+		read := &wire.ReadRequest{Ts: c.getTimestamp(), Keys: [][]byte{c.findKey(2)}}
+		require.Nil(t, c.callLeader(&wire.Request{Group: 2, Body: &wire.Request_Read{Read: read}}).Error)
+		require.Equal(t, "shard 1: closed by an unfinished recovery", c.getStatus().Problems[0].Description)
+		c.scheduler.Advance(time.Minute)
+	}
+	require.Equal(t, startTS, c.recoverWithLoss(dead).Loss.PartialTxns[0].StartTs)
+	require.Contains(t, c.waitUntilReady().Problems[0].Description, "has lost commits of shard 1")
+	c.writeValue("later")
 }

@@ -61,9 +61,14 @@ func (n *Node) dropRetiredID() bool {
 	if !n.identity.isIDUnconfirmed || slices.ContainsFunc(n.status.Load().Report.Replicas, hasData) {
 		return false
 	}
-	failure := fmt.Errorf("node ID %d came from an outdated cluster map, and has been removed; start the node again to get a new ID", n.identity.record.NodeId)
-	n.saveIdentity(wire.InitPhase_PHASE_EMPTY, 0, nil, func() { n.config.OnFailure(failure) })
+	n.eraseIdentity()
 	return true
+}
+
+func (n *Node) eraseIdentity() {
+	failure := fmt.Errorf("node ID %d came from an outdated cluster map, and has been removed; start the node again to get a new ID", n.identity.record.NodeId)
+	n.identity.record = new(wire.NodeIdentity) // Without its promises.
+	n.saveIdentity(wire.InitPhase_PHASE_EMPTY, 0, nil, func() { n.config.OnFailure(failure) })
 }
 
 // saveIdentity replaces the record, and calls done, unless it is nil, once this record or a later

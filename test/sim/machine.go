@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -36,6 +37,8 @@ type machine struct {
 	loops      []*process      // Those of endpoint.
 	node       *node.Node      // Runs on loops.
 	isLost     bool            // The machine never starts again.
+	// mayBeRetired lets the node exit once because a recovery has retired its disk.
+	mayBeRetired bool
 }
 
 func (s *simulation) addMachine() *machine {
@@ -89,7 +92,7 @@ func (m *machine) start() {
 		MemoryLimit:        s.settings.memoryLimit,
 		VersionMemoryLimit: s.settings.memoryLimit / 4 * 3,
 		Logger:             slog.New(logCounter{s, m.address}),
-		OnFailure:          func(err error) { panic(err) },
+		OnFailure:          m.handleFailure,
 		OpenMarker:         m.openMarker,
 		VersionRetention:   s.settings.versionRetention,
 		OutcomeRetention:   s.settings.outcomeRetention,
@@ -148,4 +151,15 @@ func (s *simulation) createCluster() error {
 	// Some runs inject faults while the first elections are under way.
 	s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 500*time.Millisecond))
 	return nil
+}
+
+// handleFailure implements node.Config.OnFailure. It restarts a retired node on an empty disk, as its operator would.
+func (m *machine) handleFailure(err error) {
+	if !m.mayBeRetired || !errors.Is(err, node.ErrRetired) {
+		panic(err)
+	}
+	m.mayBeRetired = false
+	m.killProcess()
+	m.disk, m.staleCopy = m.newEmptyDisk(), nil
+	m.start()
 }

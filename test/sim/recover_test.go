@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -23,8 +25,8 @@ var (
 	logsRecoverSeeds = flag.Bool("recover-log", false, "print the faults and the nodes' logs of TestDeadNodeReturnsAfterRecover")
 )
 
-// A lagging node is recovered after one node has died and one has lost its disk. The dead node is then replaced under
-// load and faults. The history begins after the recovery, so it may lack nothing.
+// A lagging node is recovered after one node has died and one has lost its disk. The dead node then returns under
+// load, exits and is replaced. The history begins after the recovery, so it may lack nothing.
 func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 	for seed := range *recoverSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -38,7 +40,7 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 			require.NoError(t, s.createCluster())
 			require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
 
-			dead, _, lastEarlierTS := s.exceedFaultTolerance()
+			dead, returnDeadNode, lastEarlierTS := s.exceedFaultTolerance()
 			result, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, dead)
 			require.NoError(t, err, s.describeReplicas())
 			require.Greater(t, s.requestTimestamp(), lastEarlierTS)
@@ -47,15 +49,19 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 				s.clients = append(s.clients, s.startWorkloadClient())
 			}
 			s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
-			dead.crash()
-			dead.wipeDisk()
-			dead.start()
+			dead.mayBeRetired = true
+			returnDeadNode()
+			require.NoError(t, s.waitUntil(recoveryTimeout, dead.checkRetirement))
 			for range 4 {
 				s.scheduler.Advance(drawDuration(s.scheduler.Rand(), time.Second))
 				inject := drawOne(s.scheduler.Rand(), []func(*machine) func(){s.crashNode, s.isolateNode, s.restartGracefully})
 				undo := inject(s.drawTarget())
 				s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
 				undo()
+			}
+			if s.waitUntil(recoverDelay, s.checkReplicas) != nil && strings.Contains(s.describeReplicas(), recovery.SingleVoterAdvice) {
+				_, err = s.recoverCluster(generation.Config{}) // The only copy has restarted before its first replica was added.
+				require.NoError(t, err)
 			}
 			s.isWorkloadStopped = true
 			require.NoError(t, errors.Join(s.checkRecovery(), s.checkHistory(), s.checkLeadersSince(result.Generation)))
@@ -119,6 +125,13 @@ func (s *simulation) requestTimestamp() (ts uint64) {
 		})
 	})
 	return ts
+}
+
+func (m *machine) checkRetirement() error {
+	if m.mayBeRetired {
+		return fmt.Errorf("the retired node %s still runs", m.address)
+	}
+	return nil
 }
 
 // checkLeadersSince is checkLeaders without the leaders of generations before first.
