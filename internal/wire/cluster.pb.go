@@ -2119,6 +2119,7 @@ type NodeReport struct {
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	// As in ProbeResponse.
 	ProcessId  uint64       `protobuf:"fixed64,20,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Disk       *DiskSpace   `protobuf:"bytes,95,opt,name=disk,proto3" json:"disk,omitempty"`
 	Health     *NodeHealth  `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
 	Version    *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	Generation uint64       `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -2198,6 +2199,13 @@ func (x *NodeReport) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *NodeReport) GetDisk() *DiskSpace {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
 }
 
 func (x *NodeReport) GetHealth() *NodeHealth {
@@ -3469,6 +3477,8 @@ type NodeStatus struct {
 	HoldsMetadata bool `protobuf:"varint,8,opt,name=holds_metadata,json=holdsMetadata,proto3" json:"holds_metadata,omitempty"`
 	// Absent unless the node is live.
 	Health *NodeHealth `protobuf:"bytes,15,opt,name=health,proto3" json:"health,omitempty"`
+	// Likewise.
+	Disk *DiskSpace `protobuf:"bytes,95,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Absent if the node is down.
 	Version       *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3564,6 +3574,13 @@ func (x *NodeStatus) GetHoldsMetadata() bool {
 func (x *NodeStatus) GetHealth() *NodeHealth {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDisk() *DiskSpace {
+	if x != nil {
+		return x.Disk
 	}
 	return nil
 }
@@ -4232,7 +4249,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"clusterMap\x12;\n" +
 	"\bpromises\x182 \x03(\v2\x1f.primakv.wire.GenerationPromiseR\bpromises\"/\n" +
 	"\x14GetNodeReportRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xf0\x02\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x9d\x03\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
@@ -4242,7 +4259,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1b.primakv.wire.ReplicaReportR\breplicas\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x14 \x01(\x06R\tprocessId\x120\n" +
+	"process_id\x18\x14 \x01(\x06R\tprocessId\x12+\n" +
+	"\x04disk\x18_ \x01(\v2\x17.primakv.wire.DiskSpaceR\x04disk\x120\n" +
 	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\x123\n" +
 	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\x12\x1e\n" +
 	"\n" +
@@ -4352,7 +4370,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"generation\x182 \x01(\x04R\n" +
 	"generation\x124\n" +
 	"\x16is_recovery_unfinished\x183 \x01(\bR\x14isRecoveryUnfinished\x120\n" +
-	"\x06losses\x184 \x03(\v2\x18.primakv.wire.LossReportR\x06losses\"\xe3\x02\n" +
+	"\x06losses\x184 \x03(\v2\x18.primakv.wire.LossReportR\x06losses\"\x90\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -4363,7 +4381,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12%\n" +
 	"\x0eholds_metadata\x18\b \x01(\bR\rholdsMetadata\x120\n" +
-	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\x123\n" +
+	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\x12+\n" +
+	"\x04disk\x18_ \x01(\v2\x17.primakv.wire.DiskSpaceR\x04disk\x123\n" +
 	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"\xa1\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
@@ -4491,14 +4510,15 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*FinalizeUpgradeRequest)(nil),   // 53: primakv.wire.FinalizeUpgradeRequest
 	(*NodeVersion)(nil),              // 54: primakv.wire.NodeVersion
 	(*GenerationPromise)(nil),        // 55: primakv.wire.GenerationPromise
-	(*NodeHealth)(nil),               // 56: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 57: primakv.wire.ReplicaStatus
-	(*FreezeRequest)(nil),            // 58: primakv.wire.FreezeRequest
-	(*ReplicaLog)(nil),               // 59: primakv.wire.ReplicaLog
-	(*GroupRestart)(nil),             // 60: primakv.wire.GroupRestart
-	(*UpgradeStatus)(nil),            // 61: primakv.wire.UpgradeStatus
-	(*LossReport)(nil),               // 62: primakv.wire.LossReport
-	(*LossReports)(nil),              // 63: primakv.wire.LossReports
+	(*DiskSpace)(nil),                // 56: primakv.wire.DiskSpace
+	(*NodeHealth)(nil),               // 57: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 58: primakv.wire.ReplicaStatus
+	(*FreezeRequest)(nil),            // 59: primakv.wire.FreezeRequest
+	(*ReplicaLog)(nil),               // 60: primakv.wire.ReplicaLog
+	(*GroupRestart)(nil),             // 61: primakv.wire.GroupRestart
+	(*UpgradeStatus)(nil),            // 62: primakv.wire.UpgradeStatus
+	(*LossReport)(nil),               // 63: primakv.wire.LossReport
+	(*LossReports)(nil),              // 64: primakv.wire.LossReports
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
@@ -4534,57 +4554,59 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	14, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
 	55, // 31: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
 	27, // 32: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	56, // 33: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	54, // 34: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	57, // 35: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	28, // 36: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	29, // 37: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	31, // 38: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	32, // 39: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	30, // 40: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	30, // 41: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	30, // 42: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	12, // 43: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	14, // 44: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	54, // 45: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
-	1,  // 46: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	58, // 47: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
-	55, // 48: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
-	38, // 49: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
-	26, // 50: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
-	14, // 51: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 52: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
-	59, // 53: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	55, // 54: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	14, // 55: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	60, // 56: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	43, // 57: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	44, // 58: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	44, // 59: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	12, // 60: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	45, // 61: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	61, // 62: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	62, // 63: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 64: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	56, // 65: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	54, // 66: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	57, // 67: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	28, // 68: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	14, // 69: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	49, // 70: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	9,  // 71: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	47, // 72: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	63, // 73: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	48, // 74: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	12, // 75: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	50, // 76: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	50, // 77: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	8,  // 78: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	56, // 33: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
+	57, // 34: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	54, // 35: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	58, // 36: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	28, // 37: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	29, // 38: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	31, // 39: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	32, // 40: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	30, // 41: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	30, // 42: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	30, // 43: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	12, // 44: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	14, // 45: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	54, // 46: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 47: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	59, // 48: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
+	55, // 49: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
+	38, // 50: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
+	26, // 51: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	14, // 52: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 53: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	60, // 54: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	55, // 55: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	14, // 56: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	61, // 57: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	43, // 58: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	44, // 59: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	44, // 60: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	12, // 61: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	45, // 62: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	62, // 63: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	63, // 64: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 65: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	57, // 66: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	56, // 67: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	54, // 68: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	58, // 69: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	28, // 70: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	14, // 71: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	49, // 72: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	9,  // 73: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	47, // 74: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	64, // 75: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	48, // 76: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	12, // 77: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	50, // 78: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	50, // 79: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	8,  // 80: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
