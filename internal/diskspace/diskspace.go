@@ -20,10 +20,12 @@ const (
 	minReserve = 64 * mebibyte
 	// maxReserve holds the output of four concurrent compactions of the engine's largest tables.
 	maxReserve = 16 << 30
-	// minFreeBytes is left to the entries that decide transactions and advance the watermarks.
-	minFreeBytes = 8 * mebibyte
+	// minFreeBytes is left to the writes in progress, and to the entries that decide transactions and advance the watermarks.
+	minFreeBytes = 16 * mebibyte
 	// temporaryMargin is what a compaction or a snapshot leaves to the log. Both free space when they end.
-	temporaryMargin = 2 * mebibyte
+	temporaryMargin = 4 * mebibyte
+
+	maxSmallCheckpointSize = 64 << 10
 )
 
 // Level classifies free space, in descending order.
@@ -77,6 +79,13 @@ func HasRoomFor(space *wire.DiskSpace, size int64) bool {
 	return getFreeBytes(space)-size >= temporaryMargin
 }
 
+// HasRoomForCheckpoint reports whether a checkpoint of size bytes may start beside others of pendingSize bytes. One that
+// ran out of space would block the node for good, because only a later checkpoint deletes expired versions. For the same
+// reason, a small one may always start.
+func HasRoomForCheckpoint(space *wire.DiskSpace, size, pendingSize int64) bool {
+	return size <= maxSmallCheckpointSize || getFreeBytes(space)-size-pendingSize >= minFreeBytes/2
+}
+
 // Buffered writes reach the disk after their admission. The following limits keep them a fraction of the free space.
 
 // GetLogLimit returns the most bytes of log that a node retains for its own restart.
@@ -84,6 +93,9 @@ func GetLogLimit(space *wire.DiskSpace) int64 { return max(getFreeBytes(space)/8
 
 // GetSegmentLimit returns the largest size of a log segment, in bytes.
 func GetSegmentLimit(space *wire.DiskSpace) int64 { return max(getFreeBytes(space)/64, mebibyte/2) }
+
+// GetUnflushedLimit returns the most bytes that the engine holds only in its memtables.
+func GetUnflushedLimit(space *wire.DiskSpace) int64 { return max(getFreeBytes(space)/8, mebibyte) }
 
 // GetVersionLimit returns the most bytes of versions that a node holds in memory. It covers the cached values,
 // because their deletion moves them to the undo log, which a checkpoint stores.

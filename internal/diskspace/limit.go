@@ -10,7 +10,7 @@ import (
 
 const (
 	// reserveWriteTime is the time in which a node at the start of level Full may write as much as its reserve.
-	reserveWriteTime = 2 * time.Second
+	reserveWriteTime = 8 * time.Second
 	// minWriteRate, in bytes per second, lets a backlog drain at any level but Exhausted.
 	minWriteRate = mebibyte / 2
 )

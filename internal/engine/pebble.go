@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/durable"
 	"github.com/primakv/primakv/internal/volume"
 )
@@ -78,6 +79,8 @@ type Pebble struct {
 
 	readerMutex sync.Mutex
 	openReaders map[io.Closer]struct{} // Iterators and snapshots. Guarded by readerMutex.
+
+	unflushedBytes atomic.Int64 // See exceedsUnflushedLimit.
 
 	flushMutex sync.Mutex
 	flushCount uint64 // Guarded by flushMutex. See flush_count.go.
@@ -283,10 +286,21 @@ func (p *Pebble) Flush() {
 	p.flushMutex.Lock()
 	defer p.flushMutex.Unlock()
 	p.flushCount++
+	p.unflushedBytes.Store(0)
 	p.check(p.db.Set(flushCountKey, encodeFlushCount(p.flushCount), pebble.NoSync))
 	p.check(p.db.Flush())
 	p.check(p.writeFlushCountFile())
 	p.check(p.storeManifestEnd())
+}
+
+// exceedsUnflushedLimit counts a batch of size bytes, and reports whether its commit must flush. On a disk that is short of
+// space, memtables would otherwise hide much of what has been written from the measurement of the free space.
+func (p *Pebble) exceedsUnflushedLimit(size int) bool {
+	if p.config.Volume == nil || p.unflushedBytes.Add(int64(size)) <= diskspace.GetUnflushedLimit(p.config.Volume.GetSpace()) {
+		return false
+	}
+	p.unflushedBytes.Store(0)
+	return true
 }
 
 // waitForCompactions bounds the read amplification. A damaged table or a failed compaction can keep tables in level 0

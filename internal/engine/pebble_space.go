@@ -228,6 +228,7 @@ func (b *pebbleBatch) Commit() {
 	}
 	// Pebble retains a large batch on the Go heap until it has flushed it. One that needs all reservations keeps them until then.
 	mustFlush := b.reservedBytes == engine.getReservationLimit() && int64(b.batch.Len()) > engine.getMemTableSize()
+	mustFlush = engine.exceedsUnflushedLimit(b.batch.Len()) || mustFlush
 	b.apply()
 	if mustFlush {
 		engine.check(engine.db.Flush())

@@ -3,7 +3,9 @@ package mvcc
 import (
 	"sync/atomic"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/heaplimit"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
@@ -21,8 +23,8 @@ const (
 // total is within the limit. It is safe for concurrent use.
 type Budget struct {
 	limit int64
-	// GetDiskLimit, unless it is nil, returns the bytes to which the free disk space currently lowers limit. It is set before the first use.
-	GetDiskLimit func() int64
+	// GetDiskSpace returns the free space that may lower limit. It may be replaced before the first use.
+	GetDiskSpace func() *wire.DiskSpace
 	// blockSize is the size of undo chunks and the blocks of a checkpoint.
 	blockSize   int
 	segmentSize int
@@ -32,6 +34,7 @@ type Budget struct {
 	usage           atomic.Int64
 	storeCount      atomic.Int64
 	checkpointCount atomic.Int64 // In progress.
+	checkpointBytes atomic.Int64 // The sum of Store.checkpointBytes.
 	postponedBytes  atomic.Int64 // The sum of Store.postponedBytes.
 }
 
@@ -42,28 +45,25 @@ func NewBudget(limit int64) *Budget {
 	segmentSize := min((1+limit/targetSegmentCount/blockSize)*blockSize, maxSegmentSize)
 	return &Budget{
 		limit: limit, blockSize: alignItemSize(int(blockSize)), segmentSize: alignItemSize(int(segmentSize)), segmentLimit: maxSegmentCount / 2,
+		GetDiskSpace: func() *wire.DiskSpace { return nil },
 	}
 }
 
 // Usage returns the estimated number of bytes that the open stores hold.
 func (b *Budget) Usage() int64 { return b.usage.Load() }
 
-func (b *Budget) getUnscaledLimit() int64 {
-	if b.GetDiskLimit == nil {
-		return b.limit
-	}
-	return min(b.limit, b.GetDiskLimit())
+func (b *Budget) getLimit() int64 {
+	return min(heaplimit.ScaleLimit(b.limit), diskspace.GetVersionLimit(b.GetDiskSpace()))
 }
 
-func (b *Budget) getLimit() int64 { return heaplimit.ScaleLimit(b.getUnscaledLimit()) }
-
-// getMinBaseBytes returns the bytes of overwritten values that any checkpoint may copy. Those of all stores together fit the disk's limit.
+// getMinBaseBytes returns the bytes of overwritten values that any checkpoint may copy. On a full disk, they instead
+// stay in place until they expire, so that a deletion does not double its value.
 func (b *Budget) getMinBaseBytes() int {
-	size := min(b.limit/8+1, maxUnstoredBytes)
-	if b.GetDiskLimit != nil {
-		size = min(size, b.GetDiskLimit()/max(b.storeCount.Load(), 1)+1)
+	space := b.GetDiskSpace()
+	if diskspace.GetLevel(space) >= diskspace.Full {
+		return 0
 	}
-	return int(size)
+	return int(min(b.limit/8+1, maxUnstoredBytes, diskspace.GetVersionLimit(space)/max(b.storeCount.Load(), 1)))
 }
 
 func (b *Budget) isExceeded() bool { return b.usage.Load() > b.getLimit() }

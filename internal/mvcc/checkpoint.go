@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/engine"
 )
 
@@ -41,6 +42,25 @@ func (s *Store) NeedsCheckpoint() bool {
 // IsFull reports that writes should stop until a checkpoint has ended. It implies NeedsCheckpoint
 // unless one is in progress.
 func (s *Store) IsFull() bool {
+	// While a checkpoint does not fit on the disk, only the entries that raise the safe point make it smaller.
+	return s.exceedsUnstoredLimit() && (s.CanCheckpoint() || s.budget.usage.Load() > s.budget.limit)
+}
+
+// CanCheckpoint reports whether the next checkpoint fits on the disk, beside those in progress.
+func (s *Store) CanCheckpoint() bool {
+	return diskspace.HasRoomForCheckpoint(s.budget.GetDiskSpace(), s.estimateNewBytes(), s.budget.checkpointBytes.Load())
+}
+
+func (s *Store) estimateNewBytes() int64 {
+	return int64(s.getUnstoredBytes() + s.lockValues.addedBytes)
+}
+
+func (s *Store) setCheckpointBytes(size int64) {
+	s.budget.checkpointBytes.Add(size - s.checkpointBytes)
+	s.checkpointBytes = size
+}
+
+func (s *Store) exceedsUnstoredLimit() bool {
 	return s.getUnstoredBytes() > 2*maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare())
 }
 
@@ -51,6 +71,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	s.isCheckpointing = true
 	s.checkpointCount++
 	s.budget.checkpointCount.Add(1)
+	s.setCheckpointBytes(s.estimateNewBytes())
 	s.cleanup.beginCheckpoint(s.safePoint, s.maxCommitTS)
 	lockValues := s.lockValues
 	s.lockValues = lockValueChanges{}
@@ -90,6 +111,7 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		s.setPostponedBytes(items.postponedBytes)
 		s.endedCheckpointCount++
 		s.budget.checkpointCount.Add(-1)
+		s.setCheckpointBytes(0)
 		s.cleanup.setPurgeBacklog(items.unpurged)
 		s.cache.unfreeze(items.segments, items.cleanedBytes)
 		s.undo.endCheckpoint()

@@ -34,6 +34,15 @@ func (s *Store) ChangedSince(key []byte, ts Timestamp) bool {
 	return current != nil && current.commitTS > ts
 }
 
+// MeasureCachedValue returns the size of the latest value of key if it is cached, and otherwise 0. A write of key
+// moves these bytes to the undo log.
+func (s *Store) MeasureCachedValue(key []byte) int {
+	if current := s.cache.find(key); current != nil {
+		return len(current.value())
+	}
+	return 0
+}
+
 // findItem returns the item of key, or nil if key is known to be absent at and above ts.
 func (s *Store) findItem(key []byte, ts Timestamp) *item {
 	if current := s.cache.find(key); current != nil {

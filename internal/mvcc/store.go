@@ -48,6 +48,7 @@ type Store struct {
 	endedCheckpointCount uint64 // Since Open.
 	cleanup              cleanupSchedule
 	lockValues           lockValueChanges
+	checkpointBytes      int64 // The estimated size of the checkpoint in progress, or 0.
 	isCheckpointing      bool
 	lastDeferral         deferralPolicy // Of the last checkpoint that has ended.
 	unreadableBytes      int            // Likewise. See itemWriter.
@@ -92,6 +93,7 @@ func (s *Store) Close() {
 	s.budget.usage.Add(-s.reportedBytes)
 	s.budget.storeCount.Add(-1)
 	s.setPostponedBytes(0)
+	s.setCheckpointBytes(0)
 	if s.isCheckpointing {
 		s.budget.checkpointCount.Add(-1)
 	}

@@ -16,6 +16,8 @@ const (
 	ballastSlack = 4 << 20
 	// releaseOverhead covers the blocks and the file system metadata that a write needs beyond its bytes.
 	releaseOverhead = 64 << 10
+	// startBallastSize is kept for the files that a start writes, mainly the manifest of the engine.
+	startBallastSize = 2 << 20
 )
 
 // ballast is a file that only occupies space. Its size is read at each use, because an operator may delete it.
@@ -59,7 +61,10 @@ func (b *ballast) grow(size, target int64) error {
 
 // release frees the space for a write of size bytes and no more, because another program may take the excess. It
 // returns false if it has freed nothing.
-func (b *ballast) release(size int64) bool {
-	current := b.getSize()
-	return current > 0 && os.Truncate(b.path, max(current-size-releaseOverhead, 0)) == nil
+func (b *ballast) release(size int64, hasStarted bool) bool {
+	current, minSize := b.getSize(), int64(0)
+	if hasStarted {
+		minSize = startBallastSize
+	}
+	return current > minSize && os.Truncate(b.path, max(current-size-releaseOverhead, minSize)) == nil
 }

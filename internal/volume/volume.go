@@ -37,9 +37,9 @@ type Volume struct {
 	directory string
 	logger    *slog.Logger
 
-	space           atomic.Pointer[wire.DiskSpace]
-	unmeasuredBytes atomic.Int64 // Written since the last measurement.
-	waitsForSpace   atomic.Bool
+	space                  atomic.Pointer[wire.DiskSpace]
+	unmeasuredBytes        atomic.Int64 // Written since the last measurement.
+	hasStarted, isStopping atomic.Bool
 
 	mutex   sync.Mutex // Makes a change of the ballast atomic with the measurement of the free space.
 	ballast ballast
@@ -71,8 +71,11 @@ func (v *Volume) Close() {
 // GetSpace returns the latest measurement, which is immutable.
 func (v *Volume) GetSpace() *wire.DiskSpace { return v.space.Load() }
 
-// SetWaitsForSpace selects whether a write that finds neither space nor ballast waits or fails. At first it fails.
-func (v *Volume) SetWaitsForSpace(waits bool) { v.waitsForSpace.Store(waits) }
+// MarkStarted ends the node's start, in which a write may use all of the ballast, and fails instead of waiting.
+func (v *Volume) MarkStarted() { v.hasStarted.Store(true) }
+
+// StopWaiting fails the writes that wait for space, now and later.
+func (v *Volume) StopWaiting() { v.isStopping.Store(true) }
 
 func (v *Volume) pollSpace() {
 	ticker := time.NewTicker(pollInterval)
@@ -161,10 +164,10 @@ func (v *Volume) shouldRetry(err error, size int, mayWait bool) bool {
 		return false
 	}
 	v.mutex.Lock()
-	isReleased := v.ballast.release(int64(size))
+	isReleased := v.ballast.release(int64(size), v.hasStarted.Load())
 	v.mutex.Unlock()
 	v.requestMeasurement()
-	if isReleased || !mayWait || !v.waitsForSpace.Load() {
+	if isReleased || !mayWait || !v.hasStarted.Load() || v.isStopping.Load() {
 		return isReleased
 	}
 	time.Sleep(retryInterval)
