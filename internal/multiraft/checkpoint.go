@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/wal"
 	"github.com/primakv/primakv/internal/wire"
@@ -22,7 +23,7 @@ const (
 
 // getLogRetention returns the number of log bytes after which a replica needs a checkpoint.
 func (h *Host) getLogRetention() int64 {
-	return min(h.config.Timing.LogRetentionBytes, max(h.replicaCount.Load(), 2)*maxRetentionPerReplica)
+	return min(h.config.Timing.LogRetentionBytes, max(h.replicaCount.Load(), 2)*maxRetentionPerReplica, diskspace.GetLogLimit(h.config.GetDiskSpace()))
 }
 
 // subtractBytes returns the position that lies size bytes before end, or 0.
@@ -53,7 +54,8 @@ func (r *replica) drawCheckpointAge() {
 }
 
 func (r *replica) mayCheckpoint() bool {
-	return r.machine.isOpen() && !r.machine.hasSkipped() && !r.isCheckpointing && !r.background.isRunning && r.worker.checkpointCount < maxCheckpointsPerLoop
+	return r.machine.isOpen() && !r.machine.hasSkipped() && !r.isCheckpointing && !r.background.isRunning && r.worker.checkpointCount < maxCheckpointsPerLoop &&
+		r.hasRoomForCheckpoint()
 }
 
 func (r *replica) isMemoryShort() bool {
@@ -83,7 +85,7 @@ func (r *replica) advanceLogStart(end wal.Position) {
 	s := r.store
 	checkpointIndex := s.checkpoint.AppliedIndex
 	switch {
-	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, r.checkpointAge):
+	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, min(r.checkpointAge, r.worker.host.getLogRetention())):
 	case r.needsRepair() || r.machine.hasSkipped():
 		r.copyLogIfDue(end)
 	case s.commit == checkpointIndex && s.commit < s.lastIndex():
@@ -176,7 +178,8 @@ func (r *replica) truncateLog(end wal.Position) {
 			}
 		}
 	}
+	maxRetention := 2 * diskspace.GetLogLimit(r.worker.config.GetDiskSpace())
 	s.truncatePrefix(replicatedIndex, subtractBytes(end, retention))
-	s.truncatePrefix(snapshotIndex, subtractBytes(end, retention*laggingRetentionFactor))
-	s.truncatePrefix(appliedIndex, subtractBytes(end, retention*snapshotRetentionFactor))
+	s.truncatePrefix(snapshotIndex, subtractBytes(end, min(retention*laggingRetentionFactor, maxRetention)))
+	s.truncatePrefix(appliedIndex, subtractBytes(end, min(retention*snapshotRetentionFactor, maxRetention)))
 }

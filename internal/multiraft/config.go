@@ -12,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wal"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // Config holds the dependencies of a Host.
@@ -32,8 +33,10 @@ type Config struct {
 	// IsShortOfMemory is the node's part of Replica.HasFollowerShortOfMemory. It is called on all loops, and may be nil.
 	// ignoredSize is a sum of results of LockHolder.MeasureLockMemory, which must not count.
 	IsShortOfMemory func(ignoredSize int64) bool
-	Logger          *slog.Logger
-	Timing          Timing
+	// GetDiskSpace returns the immutable latest measurement of the local disk. It is called on all loops, and may be nil.
+	GetDiskSpace func() *wire.DiskSpace
+	Logger       *slog.Logger
+	Timing       Timing
 	// Halt stops the node when a replica meets wire.ErrUnsupportedFormat, with which a StateMachine may panic. It is called
 	// on any goroutine, and must not return. The default panics.
 	Halt func(error)
@@ -52,7 +55,7 @@ type Timing struct {
 	// leadership. The default is 20 heartbeat intervals.
 	LeaderTransferDelay time.Duration
 	// LogRetentionBytes bounds the part of the write-ahead log that a restart must apply. The
-	// default is MemoryLimit, and at most 1 GiB. A node with few replicas retains less.
+	// default is MemoryLimit, and at most 1 GiB. A node with few replicas or little free disk space retains less.
 	LogRetentionBytes int64
 	// EntryCacheBytes bounds each replica's cache of log entries. The default is MemoryLimit/256.
 	EntryCacheBytes int
@@ -73,6 +76,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Halt == nil {
 		c.Halt = func(err error) { panic(err.Error()) }
+	}
+	if c.GetDiskSpace == nil {
+		c.GetDiskSpace = func() *wire.DiskSpace { return nil }
 	}
 	if c.GetRecordFormat == nil {
 		c.GetRecordFormat = func(keyspace.GroupID) RecordFormat { return nil }

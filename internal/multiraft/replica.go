@@ -35,6 +35,7 @@ type replica struct {
 	applyReservation *entryReservation
 	// droppedAppendSize is the size of an append that found no room in the appendBudget, or 0 if a later one was stepped.
 	droppedAppendSize int64
+	disks             groupDisks
 	// heldAcknowledgement is nil unless the replica is falling behind.
 	heldAcknowledgement *raftpb.Message
 	// allowedBacklogLength is the fewest unapplied entries at any acknowledgement since the recovery ended.
@@ -177,7 +178,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		r.receiveSnapshotChunk(message)
 	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
 		r.acceptTransfer(message)
-	case r.isWaitingForAppendBudget():
+	case r.isWaitingForAppendBudget(), r.disks.refusesAppends && len(message.Entries) > 0:
 	default:
 		r.droppedAppendSize = 0
 		r.stepAppend(decodeMessage(message))

@@ -75,10 +75,11 @@ func (r *replica) fillSnapshotWindow(p *peer, transfer *outgoingSnapshot) {
 	}
 	var chunks []*wire.SnapshotChunk
 	var err error
+	var unsentSize int64 // Known only before the first chunk.
 	transfer.isReading, transfer.nextReadTime = true, loop.Now()
 	loop.Go(func() {
 		if transfer.reader.view == nil {
-			transfer.reader.view = config.Engine.NewView(space)
+			transfer.reader.view, unsentSize = config.Engine.NewView(space), config.Engine.MeasureSpace(space)
 		}
 		damage := engine.CatchDamage(func() { chunks, err = transfer.reader.readChunks(chunkCount, config.Timing.SnapshotChunkBytes) })
 		err = cmp.Or(damage, err)
@@ -89,6 +90,8 @@ func (r *replica) fillSnapshotWindow(p *peer, transfer *outgoingSnapshot) {
 			transfer.reader.view.Close()
 		case err != nil:
 			r.logger.Error("cannot read snapshot", "error", err)
+			r.endOutgoingSnapshot(p)
+		case !r.hasRoomForSnapshot(p, unsentSize):
 			r.endOutgoingSnapshot(p)
 		default:
 			r.sendNewChunks(p, chunks)

@@ -9,10 +9,11 @@ import (
 
 // topology is an immutable, indexed cluster map.
 type topology struct {
-	version    uint64
-	generation uint64
-	groups     []*wire.Placement
-	addresses  map[uint32]string
+	replicaCounts map[uint32]int // By node ID.
+	version       uint64
+	generation    uint64
+	groups        []*wire.Placement
+	addresses     map[uint32]string
 	// isReplicated is false in a cluster that has one node and can never have another.
 	isReplicated bool
 }
@@ -23,6 +24,12 @@ func newTopology(clusterMap *wire.ClusterMap) *topology {
 	for _, node := range clusterMap.GetNodes() {
 		if node.Address != "" { // A recovery in data format 3 has skipped the ID otherwise.
 			t.addresses[node.Id] = node.Address
+		}
+	}
+	t.replicaCounts = map[uint32]int{}
+	for _, group := range t.groups {
+		for _, nodeID := range group.GetNodeIds() {
+			t.replicaCounts[nodeID]++
 		}
 	}
 	return t

@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/internal/diskspace"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// The health probes carry each node's free disk space to its peers. See package diskspace.
+
+// spaceWarningInterval separates a replica's warnings about snapshots that do not fit.
+const spaceWarningInterval = time.Minute
+
+// DiskObserver is the part of a Replica that knows the disks of its group. Its method runs on the replica's loop.
+type DiskObserver interface {
+	// GetLimitingDisk returns the result of diskspace.FindLimitingDisk at the last tick.
+	GetLimitingDisk() diskspace.ReplicaDisk
+}
+
+// groupDisks is what a replica derives from the disks of its group at each tick.
+type groupDisks struct {
+	limiting diskspace.ReplicaDisk
+	// refusesAppends means that the local disk is exhausted and that the group continues without it. Further entries would
+	// block the node in a write, after which it could not even install a smaller snapshot.
+	refusesAppends bool
+	nextWarningAt  time.Duration
+}
+
+// GetLimitingDisk implements DiskObserver.
+func (r *replica) GetLimitingDisk() diskspace.ReplicaDisk { return r.disks.limiting }
+
+// getDiskSpace returns nil if nodeID is unreachable.
+func (h *Host) getDiskSpace(nodeID uint32) *wire.DiskSpace {
+	if nodeID == h.config.NodeID {
+		return h.config.GetDiskSpace()
+	}
+	return h.health.GetPeerDiskSpace(nodeID)
+}
+
+func (r *replica) tickDisks() {
+	if r.group == keyspace.MetadataGroup {
+		return // It stays small, and no space is freed without its watermarks.
+	}
+	host, nodeIDs := r.worker.host, r.getDesiredNodes()
+	disks := make([]diskspace.ReplicaDisk, 0, 4)
+	for _, nodeID := range nodeIDs {
+		if space := host.getDiskSpace(nodeID); space != nil {
+			disks = append(disks, diskspace.ReplicaDisk{
+				NodeID: nodeID, Space: space, ReplicaCount: r.worker.topology.replicaCounts[nodeID],
+				IsBlocked: host.health.GetCondition(nodeID) == wire.HealthCondition_HEALTH_BLOCKED,
+			})
+		}
+	}
+	r.disks.limiting = diskspace.FindLimitingDisk(disks, len(nodeIDs))
+	r.disks.refusesAppends = diskspace.GetLevel(host.config.GetDiskSpace()) == diskspace.Exhausted && diskspace.HasQuorumAboveReserve(disks, len(nodeIDs))
+}
+
+// CheckpointSizer is a StateMachine whose checkpoints can be large.
+type CheckpointSizer interface {
+	// CanCheckpoint reports whether the next checkpoint fits on the disk. It reads nothing from the engine.
+	CanCheckpoint() bool
+}
+
+func (r *replica) hasRoomForCheckpoint() bool {
+	sizer, ok := r.machine.wrapped.(CheckpointSizer)
+	return !ok || sizer.CanCheckpoint()
+}
+
+// hasRoomForSnapshot reports whether the node of p can store size more bytes beside its current replica.
+func (r *replica) hasRoomForSnapshot(p *peer, size int64) bool {
+	nodeID := keyspace.GetNodeID(p.id)
+	space := r.worker.host.getDiskSpace(nodeID)
+	if diskspace.HasRoomFor(space, size) {
+		return true
+	}
+	if now := r.worker.loop.Now(); now >= r.disks.nextWarningAt {
+		r.disks.nextWarningAt = now + spaceWarningInterval
+		r.logger.Warn("postponing a snapshot that does not fit the recipient's disk", "node_id", nodeID, "size", size, "free_bytes", space.FreeBytes)
+	}
+	return false
+}
