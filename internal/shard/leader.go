@@ -16,6 +16,7 @@ type request struct {
 	rpc.Call
 	deadline    time.Duration // When a waiting request is answered with BLOCKED.
 	isPreloaded bool
+	isPaced     bool // admitToDisk has counted the request.
 	isCharged   bool // The throttle has counted the request.
 	// precedesOracleTS means that oracleSync.latestTS was issued after the request arrived.
 	precedesOracleTS bool
@@ -55,6 +56,7 @@ type leader struct {
 	// activeWaiters are the requests that wait for a preload, the throttle or the primary of a lock.
 	activeWaiters     map[*request]struct{}
 	repeats           repeatQueue
+	diskAdmission     diskAdmission
 	preloads          preloadQueue
 	smallRequestCount int
 	isSweepScheduled  bool

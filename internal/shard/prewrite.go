@@ -43,7 +43,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		r.Fail(err)
 		return
 	}
-	if !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
+	if !l.admitToDisk(&r, prewrite) || !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
 		return
 	}
 	ticket := prewrite.TurnTicket
@@ -82,8 +82,10 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	command := &wire.ShardCommand{Prewrite: prewrite}
 	l.planOnePhase(command)
 	prewrite.Conditions, prewrite.ProofSecret = nil, l.createProofSecret(prewrite)
+	growthAllowance := prewrite.GrowthAllowance
+	prewrite.GrowthAllowance = 0
 	l.propose(command, r)
-	prewrite.Conditions = conditions // The command is encoded, and r may start over.
+	prewrite.Conditions, prewrite.GrowthAllowance = conditions, growthAllowance // The command is encoded, and r may start over.
 	l.expediteTurn(prewrite)
 }
 

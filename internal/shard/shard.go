@@ -38,7 +38,8 @@ type Config struct {
 	Loop       eventloop.Loop
 	Space      engine.Space
 	Replica    multiraft.Replica
-	Caller     rpc.Caller // Reaches the oracle and the primaries of expired locks.
+	Disks      multiraft.DiskObserver // Nil if no disk limits the shard.
+	Caller     rpc.Caller             // Reaches the oracle and the primaries of expired locks.
 	Budget     *mvcc.Budget
 	Budgets    *Budgets              // Shared by the shards of a node. Nil selects DefaultMemoryLimit for this shard alone.
 	Throttle   *loadcontrol.Throttle // Shared by the shards of a node. Nil selects one for this shard alone.

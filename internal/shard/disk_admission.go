@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"github.com/primakv/primakv/internal/diskspace"
+	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file admits prewrites while a replica's disk is short of space. Decisions, which remove locks, are never limited.
+
+// Each refusal leaves the record of an aborted transaction, which lasts for the outcome retention. A caller that repeats
+// its write without a pause would fill the reserve with those, so a refusal that follows another waits for up to this long.
+const diskRefusalDelay = 200 * time.Millisecond
+
+// prewriteDiskOverhead is about what a prewrite stores besides its keys and values: its outcome, and the headers of its versions.
+const prewriteDiskOverhead = 64
+
+// diskAdmission holds the times from which a leader may next start and refuse a prewrite.
+type diskAdmission struct{ nextWriteAt, nextRefusalAt time.Duration }
+
+var _ multiraft.CheckpointSizer = (*Shard)(nil)
+
+// CanCheckpoint implements multiraft.CheckpointSizer.
+func (s *Shard) CanCheckpoint() bool { return s.store.CanCheckpoint() }
+
+// admitToDisk reports whether prewrite may continue. Otherwise r is refused, or dispatched again later.
+func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
+	if l.config.Disks == nil {
+		return true
+	}
+	disk := l.config.Disks.GetLimitingDisk()
+	level := diskspace.GetLevel(disk.Space)
+	if level == diskspace.Ample || r.isPaced && level < diskspace.Exhausted {
+		return true
+	}
+	size, allowance := measureMutations(prewrite), int(prewrite.GrowthAllowance)
+	if limitsGrowth := level > diskspace.Full || level == diskspace.Full && allowance == 0; limitsGrowth && size > allowance {
+		if l.startPreload(*r, appendConditionKeys(listStoredKeys(prewrite), prewrite), math.MaxUint64) {
+			return false
+		}
+		if l.measureGrowth(prewrite) > allowance {
+			l.refuseAfterDelay(*r, rpc.Errorf(wire.ErrorCode_DISK_FULL, "cannot add data, because %v; delete data, or add disk space or nodes", disk))
+			return false
+		}
+	}
+	now := l.config.Loop.Now()
+	// Unused time accumulates for one sweepInterval, so that a short burst needs no timer.
+	startAt := max(l.diskAdmission.nextWriteAt, now-sweepInterval)
+	if level == diskspace.Exhausted || startAt-now > rpc.MaxQueueTime {
+		l.counters.Overloads++
+		l.refuseAfterDelay(*r, rpc.Errorf(wire.ErrorCode_OVERLOADED, "writes wait until old versions expire, because %v", disk))
+		return false
+	}
+	l.diskAdmission.nextWriteAt, r.isPaced = startAt+disk.GetWriteTime(max(size, l.measureUndo(prewrite))+prewriteDiskOverhead), true
+	if startAt > now {
+		l.delayPrewrite(*r, startAt-now)
+	}
+	return startAt <= now
+}
+
+func measureMutations(prewrite *wire.PrewriteRequest) (size int) {
+	for _, mutation := range prewrite.Mutations {
+		size += len(mutation.Key) + len(mutation.Value)
+	}
+	return size
+}
+
+// measureUndo returns the bytes that a commit of prewrite moves to the undo log, which is how a deletion takes space.
+func (l *leader) measureUndo(prewrite *wire.PrewriteRequest) (size int) {
+	for _, mutation := range prewrite.Mutations {
+		size += l.store.MeasureCachedValue(mutation.Key)
+	}
+	return size
+}
+
+// listStoredKeys returns the keys that prewrite puts or adds to.
+func listStoredKeys(prewrite *wire.PrewriteRequest) (keys [][]byte) {
+	for _, mutation := range prewrite.Mutations {
+		if mutation.Operation != wire.Operation_DELETE {
+			keys = append(keys, mutation.Key)
+		}
+	}
+	return keys
+}
+
+// measureGrowth returns the bytes that the puts and adds of prewrite store beyond the values that they replace.
+func (l *leader) measureGrowth(prewrite *wire.PrewriteRequest) (growth int) {
+	defer l.responses.clearValues()
+	latest := l.responses.addValue()
+	for _, mutation := range prewrite.Mutations {
+		if mutation.Operation == wire.Operation_DELETE {
+			continue
+		}
+		if l.readKey(mutation.Key, math.MaxUint64, latest); !latest.Found {
+			growth += len(mutation.Key)
+		}
+		growth += len(mutation.Value) - len(latest.Value)
+	}
+	return growth
+}
+
+func (l *leader) refuseAfterDelay(r request, failure *wire.Error) {
+	now := l.config.Loop.Now()
+	delay := min(max(l.diskAdmission.nextRefusalAt-now, 0), diskRefusalDelay)
+	l.diskAdmission.nextRefusalAt = now + delay + diskRefusalDelay
+	call := rpc.Call{Request: &wire.Request{Id: r.Request.Id}, Responder: r.Responder} // It retains no mutation.
+	l.config.Loop.After(delay, func() { call.Fail(failure) })
+}
+
+func (l *leader) delayPrewrite(r request, delay time.Duration) {
+	r.isPreloaded = false // The results of a preload do not last.
+	if !l.reserveActiveWaiter(&r) {
+		return
+	}
+	if delay > rpc.MaxWait/2 {
+		r.Fail(rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d delays a write for lack of disk space", l.config.Group))
+	}
+	l.config.Loop.After(delay, func() {
+		if l.endActiveWait(&r); l.isCurrent() {
+			l.dispatch(r)
+		} else {
+			r.Fail(l.newStepDownError())
+		}
+	})
+}
