@@ -38,7 +38,7 @@ func (n *Node) openShard(group keyspace.GroupID, machineLoop eventloop.Loop, spa
 	loop := machineLoop.(multiraft.MachineLoop)
 	w := n.getWorker(loop.Loop)
 	s := &hostedShard{group: group, node: n, worker: w, Shard: shard.Open(shard.Config{
-		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica,
+		Group: group, ShardCount: len(n.ClusterMap().Groups) - 1, Loop: loop, Space: space, Replica: replica, Disks: replica.(multiraft.DiskObserver),
 		Caller: shardCaller{w.router, loop},
 		Budget: n.budget, Budgets: n.shardBudgets, Throttle: n.throttle, Signer: &n.signer, Logger: n.config.Logger, Versions: n.config.Upgrade.Versions,
 	})}
