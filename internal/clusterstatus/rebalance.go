@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -14,6 +15,8 @@ func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	for _, node := range status.Nodes {
 		if !node.Live {
 			health[node.Id] = placement.Suspect
+		} else if diskspace.GetLevel(node.Disk) >= diskspace.Full {
+			health[node.Id] = placement.DiskFull
 		}
 	}
 	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }}

@@ -30,6 +30,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 			nodes[node.Id-1].Live, nodes[node.Id-1].Health = !report.Version.GetIsIncompatible(), report.Health
 			nodes[node.Id-1].Version = report.Version
 			status.Ready = status.Ready && !health.IsBlocked(report.Health)
+			nodes[node.Id-1].Disk = report.Disk
 			addReplicas(groups, node, report)
 		}
 	}
@@ -47,6 +48,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	replaceWaitReasons(status)
 	status.Problems = listProblems(clusterMap, status)
 	checkRecovery(clusterMap, reports, status)
+	status.Problems = append(status.Problems, listDiskProblems(status.Nodes)...)
 	checkBalance(clusterMap, status)
 	return status
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -93,6 +94,8 @@ func (l *leader) getHealth(nodeID uint32) placement.Health {
 		return placement.Suspect
 	case l.config.Loop.Now() < l.nodes[nodeID-1].excludedUntil:
 		return placement.FailedTarget
+	case diskspace.GetLevel(l.nodes[nodeID-1].report.Disk) >= diskspace.Full:
+		return placement.DiskFull
 	default:
 		return placement.Live
 	}

@@ -44,7 +44,7 @@ func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health
 		n := &node{
 			id: entry.Id, zone: getDomain(zones, entry.Zone), host: getDomain(hosts, getHost(entry)),
 			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isActive: isActive,
-			isLive: health == Live || health == FailedTarget,
+			isLive: health == Live || health == FailedTarget || health == DiskFull,
 		}
 		if isActive {
 			l.activeCount++

@@ -11,12 +11,13 @@ import (
 type Health int
 
 // A suspect node neither gains nor loses replicas. A dead node loses them. A failed target is live, but gains
-// no replica, because a recent copy to it has stalled.
+// no replica, because a recent copy to it has stalled. Nor does a node below its disk reserve.
 const (
 	Live Health = iota
 	Suspect
 	Dead
 	FailedTarget
+	DiskFull
 )
 
 // Observation is what the reports say about a cluster.
