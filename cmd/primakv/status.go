@@ -95,7 +95,8 @@ func hasBlockedLeader(status *wire.ClusterStatus, group *wire.GroupStatus) bool 
 func hasLeader(group *wire.GroupStatus) bool { return group.GetLeaderNodeId() != 0 }
 
 func isHealthyNode(node *wire.NodeStatus) bool {
-	return node.Live && node.State == wire.NodeState_ACTIVE && node.Health.GetCondition() == wire.HealthCondition_HEALTH_NORMAL
+	return node.Live && node.State == wire.NodeState_ACTIVE && node.Health.GetCondition() == wire.HealthCondition_HEALTH_NORMAL &&
+		clusterstatus.DescribeDisk(node) == ""
 }
 
 func formatStatus(status *wire.ClusterStatus, showAll bool) string {
@@ -112,7 +113,7 @@ func formatStatus(status *wire.ClusterStatus, showAll bool) string {
 		}
 	}
 	writeSection(table, "PROBLEMS", status.Problems, showAll, formatProblem)
-	writeSection(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tVERSIONS\tRELEASE", nodes, showAll, formatNodeRow)
+	writeSection(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tFREE DISK\tVERSIONS\tRELEASE", nodes, showAll, formatNodeRow)
 	writeSection(table, "SHARD\tSTATE\tLEADER\tLIVE REPLICAS\tNODES\tLOCKS", shards, showAll, formatShardRow)
 	_ = table.Flush() // A strings.Builder does not fail.
 	return escapeControlCharacters(text.String())
@@ -190,6 +191,9 @@ func formatNodeRow(node *wire.NodeStatus) string {
 	} else if cause != "" {
 		state += separator + "slow " + cause
 	}
+	if disk := clusterstatus.DescribeDisk(node); disk != "" {
+		state += ", " + disk
+	}
 	if node.State == wire.NodeState_DRAINING {
 		state += ", draining"
 	}
@@ -197,7 +201,7 @@ func formatNodeRow(node *wire.NodeStatus) string {
 	if zone == "" {
 		zone = "-"
 	}
-	return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s", node.Id, node.Address, zone, state, node.ReplicaCount, node.LeaderCount,
+	return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s", node.Id, node.Address, zone, state, node.ReplicaCount, node.LeaderCount, clusterstatus.FormatFreeSpace(node),
 		cmp.Or(clusterstatus.FormatVersions(node.Version), "-"), cmp.Or(node.Version.GetRelease(), "-"))
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/shard"
 	"github.com/primakv/primakv/internal/wire"
@@ -35,6 +36,9 @@ func collectMetrics(config Config, output chan<- prometheus.Metric) {
 	nodeMetrics.emitFlag("ready", "Whether /readyz succeeds.", isReady(status))
 	nodeMetrics.emitGauge("cluster_map_version", "Version of the node's cluster map.", float64(status.Report.MapVersion))
 	nodeMetrics.emitResources(config.GetResources())
+	if disk := status.Report.Disk; disk != nil {
+		nodeMetrics.emitDisk(disk)
+	}
 	for _, cause := range health.Causes {
 		causeMetrics := emitter{output: output, labels: prometheus.Labels{"cause": health.GetCauseName(cause)}}
 		causeMetrics.emitFlag("node_is_slow", "Whether the node declines leaderships because it is or recently was slow.", status.Report.Health.GetCause() == cause)
@@ -67,6 +71,13 @@ func (e emitter) emitResources(resources Resources) {
 	e.emitGauge("engine_block_cache_bytes", "Memory of the engine's block cache.", float64(engine.BlockCacheBytes))
 	e.emitCounter("engine_block_cache_hits", "Block cache hits.", uint64(engine.BlockCacheHits))
 	e.emitCounter("engine_block_cache_misses", "Block cache misses.", uint64(engine.BlockCacheMisses))
+}
+
+func (e emitter) emitDisk(disk *wire.DiskSpace) {
+	e.emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))
+	e.emitGauge("disk_free_bytes", "Disk space that the node can still use, its ballast included.", float64(disk.FreeBytes))
+	e.emitGauge("disk_reserve_bytes", "Free disk space below which transactions that add data are refused.", float64(disk.ReserveBytes))
+	e.emitFlag("disk_is_full", "Whether the free disk space is below the reserve.", diskspace.GetLevel(disk) >= diskspace.Full)
 }
 
 func (e emitter) emitReplica(status *wire.ReplicaStatus) {

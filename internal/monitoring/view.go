@@ -36,6 +36,8 @@ type nodeView struct {
 	State          string `json:"state"`
 	IsLive         bool   `json:"isLive"`
 	SlowCause      string `json:"slowCause"` // Empty unless the node is or recently was slow.
+	DiskState      string `json:"diskState"` // Empty unless the node is short of disk space.
+	FreeDisk       string `json:"freeDisk"`
 	ReplicaCount   uint32 `json:"replicaCount"`
 	LeaderCount    uint32 `json:"leaderCount"`
 	HoldsMetadata  bool   `json:"holdsMetadata"`
@@ -85,7 +87,8 @@ func buildClusterView(status *wire.ClusterStatus) clusterView {
 	for _, node := range status.Nodes {
 		view.Nodes = append(view.Nodes, nodeView{
 			ID: node.Id, Address: node.Address, Zone: node.Zone, State: strings.ToLower(node.State.String()), IsLive: node.Live,
-			SlowCause:    health.GetCauseName(node.Health.GetCause()),
+			SlowCause: health.GetCauseName(node.Health.GetCause()),
+			DiskState: clusterstatus.DescribeDisk(node), FreeDisk: clusterstatus.FormatFreeSpace(node),
 			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount, HoldsMetadata: node.HoldsMetadata,
 			Versions: clusterstatus.FormatVersions(node.Version), Release: node.Version.GetRelease(), IsIncompatible: node.Version.GetIsIncompatible(),
 		})

@@ -58,6 +58,9 @@ function classifyNode(node) {
   if (!node.isLive) {
     return { severity: "error", condition: node.state === "active" ? "down" : `down, ${node.state}` };
   }
+  if (node.diskState && node.state === "active") {
+    return { severity: "warning", condition: node.diskState };
+  }
   if (node.slowCause && node.state === "active") {
     return { severity: "warning", condition: `slow ${node.slowCause}` };
   }
@@ -121,6 +124,7 @@ function renderNodes(view) {
     ["State", "", (node) => node.condition],
     ["Replicas", "number", (node) => node.replicaCount],
     ["Leaders", "number", (node) => node.leaderCount],
+    ["Free disk", "number", (node) => node.freeDisk],
     ["Metadata", "", (node) => (node.holdsMetadata ? "yes" : "")],
     ["Versions", "", (node) => node.versions || "–"],
     ["Release", "", (node) => node.release || "–"],
