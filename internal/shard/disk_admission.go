@@ -19,8 +19,11 @@ const diskRefusalDelay = 200 * time.Millisecond
 // prewriteDiskOverhead is about what a prewrite stores besides its keys and values: its outcome, and the headers of its versions.
 const prewriteDiskOverhead = 64
 
+// maxShortWriteTime divides prewrites into two classes, each with the whole rate, so that a heartbeat waits for no large value.
+const maxShortWriteTime = 50 * time.Millisecond
+
 // diskAdmission holds the times from which a leader may next start and refuse a prewrite.
-type diskAdmission struct{ nextWriteAt, nextRefusalAt time.Duration }
+type diskAdmission struct{ nextShortWriteAt, nextLongWriteAt, nextRefusalAt time.Duration }
 
 var _ multiraft.CheckpointSizer = (*Shard)(nil)
 
@@ -47,16 +50,27 @@ func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
 			return false
 		}
 	}
-	now := l.config.Loop.Now()
-	// Unused time accumulates for one sweepInterval, so that a short burst needs no timer.
-	startAt := max(l.diskAdmission.nextWriteAt, now-sweepInterval)
-	if level == diskspace.Exhausted || startAt-now > rpc.MaxQueueTime {
+	if level == diskspace.Exhausted {
 		l.counters.Overloads++
 		l.refuseAfterDelay(*r, rpc.Errorf(wire.ErrorCode_OVERLOADED, "writes wait until old versions expire, because %v", disk))
 		return false
 	}
-	l.diskAdmission.nextWriteAt, r.isPaced = startAt+disk.GetWriteTime(max(size, l.measureUndo(prewrite))+prewriteDiskOverhead), true
-	if startAt > now {
+	return l.pacePrewrite(r, disk.GetWriteTime(max(size, l.measureUndo(prewrite))+prewriteDiskOverhead))
+}
+
+// pacePrewrite reports whether r, which takes writeTime of the shard's rate, may continue at once. It refuses nothing
+// for a long wait: the transaction's other prewrites would have used their time for nothing.
+func (l *leader) pacePrewrite(r *request, writeTime time.Duration) bool {
+	now, nextAt := l.config.Loop.Now(), &l.diskAdmission.nextShortWriteAt
+	if writeTime > maxShortWriteTime {
+		nextAt = &l.diskAdmission.nextLongWriteAt
+	}
+	startAt := max(*nextAt, now-maxShortWriteTime) // A burst of that length needs no timer.
+	if startAt-now > rpc.MaxQueueTime {
+		l.failAfter(rpc.MaxWait, *r, rpc.Errorf(wire.ErrorCode_BLOCKED, "shard %d delays writes for lack of disk space", l.config.Group))
+		return false
+	}
+	if *nextAt, r.isPaced = startAt+writeTime, true; startAt > now {
 		l.delayPrewrite(*r, startAt-now)
 	}
 	return startAt <= now
@@ -107,6 +121,10 @@ func (l *leader) refuseAfterDelay(r request, failure *wire.Error) {
 	now := l.config.Loop.Now()
 	delay := min(max(l.diskAdmission.nextRefusalAt-now, 0), diskRefusalDelay)
 	l.diskAdmission.nextRefusalAt = now + delay + diskRefusalDelay
+	l.failAfter(delay, r, failure)
+}
+
+func (l *leader) failAfter(delay time.Duration, r request, failure *wire.Error) {
 	call := rpc.Call{Request: &wire.Request{Id: r.Request.Id}, Responder: r.Responder} // It retains no mutation.
 	l.config.Loop.After(delay, func() { call.Fail(failure) })
 }
