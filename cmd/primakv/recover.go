@@ -40,9 +40,10 @@ If the command fails or is interrupted, run it again.`,
 	var config generation.Config
 	command.Flags().Var(&addressList{target: &config.LostNodes}, "lost", "comma-separated IDs or advertised addresses of the `nodes` to retire")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "continue even if acknowledged writes may be lost")
+	command.Flags().BoolVar(&config.ClosesLossyShards, "close-lossy-shards", false, "continue, but keep the shards closed that may have lost writes")
 	command.Flags().BoolVar(&config.IsDryRun, "dry-run", false, "check the plan, and change nothing")
 	acknowledges := command.Flags().Bool("acknowledge", false, "only remove the reports of earlier data losses from the status")
-	for _, name := range []string{"lost", "accept-data-loss", "dry-run"} {
+	for _, name := range []string{"lost", "accept-data-loss", "close-lossy-shards", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("acknowledge", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -99,10 +100,12 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards}))
 	}
 	switch {
-	case errors.Is(err, generation.ErrInvalidLostNodes), loss != nil && !loss.IsProven:
+	case errors.Is(err, generation.ErrInvalidLostNodes), loss != nil && !loss.AreClosed:
 		return usageError{err}
 	case errors.Is(err, generation.ErrNodeUnavailable):
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	case loss != nil:
+		return fmt.Errorf("%s: %w", clusterstatus.DescribeLoss(result.Loss), err)
 	case err != nil:
 		return err
 	}

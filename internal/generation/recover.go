@@ -40,16 +40,16 @@ var (
 // DataLossError reports a loss that Config.AcceptsDataLoss does not cover.
 type DataLossError struct {
 	Shards []keyspace.GroupID
-	// IsProven means that the audit has found the loss, and that Shards stay closed. Otherwise the run has changed nothing.
-	IsProven bool
+	// AreClosed means that the other shards are recovered, and that Shards stay closed. Otherwise the run has changed nothing.
+	AreClosed bool
 }
 
 func (e *DataLossError) Error() string {
-	if e.IsProven {
-		return fmt.Sprintf("other shards prove that %s lost committed transactions, so only the others serve; repeat the command with --accept-data-loss to open all shards",
-			clusterstatus.NameGroups(e.Shards))
+	if e.AreClosed {
+		return fmt.Sprintf("all shards serve except %s, whose loss is not accepted; repeat the command with --accept-data-loss to open the rest", clusterstatus.NameGroups(e.Shards))
 	}
-	return fmt.Sprintf("the surviving disks may lack acknowledged writes of %s, so nothing was changed; start a lost node on its current disk, or repeat the command with --accept-data-loss",
+	return fmt.Sprintf("the surviving disks may lack acknowledged writes of %s, so nothing was changed; start a lost node on its current disk, "+
+		"or repeat the command with --accept-data-loss, or with --close-lossy-shards to recover only the others",
 		clusterstatus.NameGroups(e.Shards))
 }
 
@@ -61,7 +61,9 @@ type Config struct {
 	// LostNodes holds node IDs or advertised addresses. It may name nodes that are already removed.
 	LostNodes       []string
 	AcceptsDataLoss bool
-	IsDryRun        bool
+	// ClosesLossyShards continues after a possible loss, as after one that only the audit finds.
+	ClosesLossyShards bool
+	IsDryRun          bool
 	// Time is the operator's clock. It only orders two recoveries that share no node.
 	Time time.Time
 	// VisitPartialTxn may be nil. It receives every partly applied transaction that the audit can identify.
@@ -128,7 +130,7 @@ func (r *Run) continueWith(next func()) func(error) {
 	}
 }
 
-// makePlan plans generation from the latest inspections. It fails if that needs Config.AcceptsDataLoss.
+// makePlan plans generation from the latest inspections. It fails at a possible loss that the Config does not allow.
 func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	survivors := r.listInitializedSurvivors()
 	if len(survivors) == 0 {
@@ -139,7 +141,7 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 		logs = append(logs, r.inspections[node.Id].Logs...)
 	}
 	plan := NewPlan(r.newestMap, generation, listNodeIDs(r.result.RetiredNodes), listNodeIDs(survivors), logs)
-	if r.result.LossyShards = plan.ClusterMap.PendingRecovery.LossyShards; len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss {
+	if r.result.LossyShards = plan.ClusterMap.PendingRecovery.LossyShards; len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
 		return nil, &DataLossError{Shards: r.result.LossyShards}
 	}
 	return plan, nil

@@ -41,7 +41,7 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_AddLoss{AddLoss: r.result.Loss}}, r.openAllShards)
 		return
 	}
-	r.settlement.Settle(r.result.LossyShards, r.continueAfter("settle", func() { r.finish(&DataLossError{Shards: r.result.LossyShards, IsProven: true}) }))
+	r.settlement.Settle(r.result.LossyShards, r.continueAfter("settle", func() { r.finish(&DataLossError{Shards: r.result.LossyShards, AreClosed: true}) }))
 }
 
 func (r *Run) openAllShards() {

@@ -449,7 +449,7 @@ func TestProvenLossKeepsOnlyItsShardClosed(t *testing.T) {
 	c.restartNode(lagging)
 
 	for range 2 {
-		require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, IsProven: true}, c.tryRecover(dead))
+		require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, c.tryRecover(dead))
 		require.NotNil(t, c.prewriteValue(1, c.getTimestamp(), "refused", 1))
 		read := &wire.ReadRequest{Ts: c.getTimestamp(), Keys: [][]byte{c.findKey(2)}}
 		require.Nil(t, c.callLeader(&wire.Request{Group: 2, Body: &wire.Request_Read{Read: read}}).Error)
@@ -458,5 +458,24 @@ func TestProvenLossKeepsOnlyItsShardClosed(t *testing.T) {
 	}
 	require.Equal(t, startTS, c.recoverWithLoss(dead).Loss.PartialTxns[0].StartTs)
 	require.Contains(t, c.waitUntilReady().Problems[0].Description, "has lost commits of shard 1")
+	c.writeValue("later")
+}
+
+// Shard 1 has lost two nodes. Shard 2 has lost one, and waits because another has restarted.
+func TestOtherShardsAreRecoveredWhileALossyOneStaysClosed(t *testing.T) {
+	c := startCluster(t, 11, 2, Config{})
+	first, second, _ := c.listShardMembers()
+	others := c.getNode(1).ClusterMap().Groups[2].NodeIds
+	lost := []int{first, second, int(others[0])}
+	for _, number := range lost {
+		c.stopNode(number)
+	}
+	c.restartNode(int(others[1]))
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{ClosesLossyShards: true}, lost...))
+	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, err)
+	require.NotNil(t, c.prewriteValue(1, c.getTimestamp(), "refused", 1))
+	c.requireRefusal([]keyspace.GroupID{1})
+	require.Nil(t, c.prewriteValue(2, c.getTimestamp(), "value", 1, 2))
+	require.Equal(t, []keyspace.GroupID{1}, c.recoverWithLoss().LossyShards)
 	c.writeValue("later")
 }
