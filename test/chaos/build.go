@@ -27,6 +27,8 @@ const (
 	clockSkewBuild   buildVariant = "-clockskew"
 	syncFaultBuild   buildVariant = "-syncfault"
 	nextVersionBuild buildVariant = "-nextversion"
+	// currentVersionBuild is standardBuild, but never the runner itself, which may be a nextVersionBuild.
+	currentVersionBuild buildVariant = "-current"
 )
 
 // Builder provides the executables of any number of runs. It builds each once, from the module of

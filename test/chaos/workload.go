@@ -23,6 +23,8 @@ type workloadConfig struct {
 	Seed        uint64
 	Rate        int // Transactions per second of an open loop, or 0.
 	WorkerCount int // The concurrency of a closed loop, or 0.
+	// ForbidsFailures makes every failed transaction a violation.
+	ForbidsFailures bool
 }
 
 // workload runs random transactions until it is stopped.
@@ -91,7 +93,7 @@ func (w *workload) runMeasuredTxn(ctx context.Context, scheduled time.Duration) 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), txnTimeout)
 	defer cancel()
 	isWriter, err := w.runRandomTxn(ctx, rand.New(rand.NewPCG(w.Seed, w.startedCount.Add(1))))
-	if err != nil && !isDocumentedFailure(err) {
+	if err != nil && (w.ForbidsFailures || !isDocumentedFailure(err)) {
 		w.onViolation(fmt.Errorf("a transaction failed with an unexpected error: %w", err))
 	}
 	if isWriter || err != nil {

@@ -1,0 +1,163 @@
+//go:build nextversion
+
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// These scenarios exist only in a runner with the tag nextversion, whose client outlasts the finalization. The nodes and
+// a second client start as normal builds.
+
+func init() {
+	for _, name := range []string{"upgrade", "upgrade-crashes"} {
+		scenarios = append(scenarios, scenario{name: name, nodeCount: 3, shardCount: 8, usesNodes: true, variant: currentVersionBuild, execute: func(r *run) error {
+			return (&rollingUpgrade{run: r, hasCrashes: name == "upgrade-crashes"}).runUnderLoad()
+		}})
+	}
+}
+
+type rollingUpgrade struct {
+	*run
+	hasCrashes     bool
+	nextExecutable string
+	oldClient      *child
+}
+
+// runUnderLoad upgrades, rolls back, upgrades and finalizes. Without crashes, no transaction may fail.
+func (u *rollingUpgrade) runUnderLoad() (err error) {
+	if u.nextExecutable, err = u.Builder.getExecutable(u.ctx, nodePackage, nextVersionBuild); err != nil {
+		return err
+	}
+	config := u.newWorkloadConfig("background", fullMix, max(u.Rate/2, 1))
+	if !u.hasCrashes {
+		// An open loop on contended keys overloads a cluster with slow syncs even without a restart.
+		config.Mix, config.Rate, config.WorkerCount, config.ForbidsFailures = txnMix{Reads: 15, Scans: 8}, 0, 2, true
+	}
+	if u.oldClient, err = u.startChild(childConfig{Workload: &config}); err != nil {
+		return err
+	}
+	defer u.oldClient.kill()
+	config.Seed = u.random.Uint64()
+	u.startWorkload(config)
+	jobs, err := u.startJobLoad()
+	if err != nil {
+		return err
+	}
+	err = u.runSteps()
+	err = errors.Join(err, jobs.stopAndVerify())
+	if failedCount := jobs.failedCount.Load(); failedCount > 0 && !u.hasCrashes {
+		err = errors.Join(err, fmt.Errorf("%d queue operations failed, expected none without crashes", failedCount))
+	}
+	return err
+}
+
+func (u *rollingUpgrade) runSteps() error {
+	for _, step := range []struct {
+		name string
+		run  func() error
+	}{
+		{"upgrade", func() error { return u.replaceBinaries(u.nextExecutable) }},
+		{"refusal", u.checkOldClientBlocksFinalization},
+		{"rollback", func() error { return u.replaceBinaries(u.nodeExecutable) }},
+		{"upgrade", func() error { return u.replaceBinaries(u.nextExecutable) }},
+		{"finalization", u.finalizeUpgrade},
+		{"restarts", u.restartFinalizedNodes},
+	} {
+		u.logger.Print("step: ", step.name)
+		start := readClock()
+		if err := step.run(); err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		}
+		u.raiseDuration(step.name+"_ms", start)
+	}
+	return nil
+}
+
+// replaceBinaries restarts one node at a time. With crashes, the other binary opens a killed directory, and is killed in turn.
+func (u *rollingUpgrade) replaceBinaries(executable string) error {
+	for _, node := range u.random.Perm(u.NodeCount) {
+		u.cluster.SetExecutable(node, executable)
+		var err error
+		if u.hasCrashes {
+			err = errors.Join(u.crashNode(node, 0), sleep(u.ctx, drawDuration(u.random, 0, 500*time.Millisecond)), u.crashNode(node, 0))
+		} else {
+			err = u.restartNode(node)
+		}
+		if err := errors.Join(err, u.waitUntilReady(), u.writeToAllShards()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *rollingUpgrade) checkOldClientBlocksFinalization() error {
+	if err := errors.Join(u.oldClient.waitUntilReady(u.ctx), u.waitForUpgrade(func(upgrade *wire.UpgradeStatus) bool {
+		return strings.Contains(upgrade.NextStep, "Go clients")
+	})); err != nil {
+		return err
+	}
+	if _, err := u.admin.FinalizeUpgrade(u.ctx); err == nil || !strings.Contains(err.Error(), "Go clients") {
+		return fmt.Errorf("expected a refusal because of the old client: %w", err)
+	}
+	return nil
+}
+
+func (u *rollingUpgrade) waitForUpgrade(condition func(*wire.UpgradeStatus) bool) error {
+	return u.waitUntil("the upgrade has the expected status", func(ctx context.Context) error {
+		return u.admin.WaitForStatus(ctx, func(status *wire.ClusterStatus) bool { return condition(status.Upgrade) })
+	})
+}
+
+// finalizeUpgrade, with crashes, kills the metadata leader after the first step of the finalization, and all nodes after the second.
+func (u *rollingUpgrade) finalizeUpgrade() error {
+	u.oldClient.kill()
+	finalized := make(chan error, 1)
+	go func() {
+		finalized <- u.waitUntil("the upgrade is finalized", func(ctx context.Context) error {
+			_, err := u.admin.FinalizeUpgrade(ctx)
+			return err
+		})
+	}()
+	if !u.hasCrashes {
+		return <-finalized
+	}
+	err := errors.Join(
+		u.waitForUpgrade(func(s *wire.UpgradeStatus) bool {
+			return max(s.PendingVersion, s.ClusterVersion) == clusterversion.Latest
+		}),
+		u.crashNode(u.findLeader(keyspace.MetadataGroup, 0), 0),
+		u.waitForUpgrade(func(s *wire.UpgradeStatus) bool { return s.ClusterVersion == clusterversion.Latest }),
+		sleep(u.ctx, drawDuration(u.random, 0, time.Second)))
+	u.cluster.KillAll()
+	for node := range u.NodeCount {
+		err = errors.Join(err, u.restartNode(node))
+	}
+	return errors.Join(err, <-finalized, u.waitUntilReady())
+}
+
+// restartFinalizedNodes makes each node recover the version from its disk, and one from snapshots.
+func (u *rollingUpgrade) restartFinalizedNodes() error {
+	wiped := u.random.IntN(u.NodeCount)
+	if err := errors.Join(u.replaceBinaries(u.nextExecutable), u.cluster.StopNode(wiped), os.RemoveAll(u.cluster.NodeDirectory(wiped)),
+		u.restartNode(wiped), u.waitUntilReady(), u.writeToAllShards()); err != nil {
+		return err
+	}
+	return u.waitUntil("the rebuilt node applies the new command", func(context.Context) error {
+		log, err := os.ReadFile(u.cluster.LogPath(wiped))
+		if err == nil && bytes.LastIndex(log, []byte("applying compressed commands")) < bytes.LastIndex(log, []byte("node started")) {
+			err = errors.New("its log does not say so")
+		}
+		return err
+	})
+}
