@@ -150,6 +150,7 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 			survivorIDs = append(survivorIDs, nodeID)
 		}
 	}
+	demotedIDs := slices.DeleteFunc(slices.Clone(findLatestReplica(group).GetDemotedNodeIds()), func(nodeID uint32) bool { return !d.isLive[nodeID] })
 	switch {
 	case len(downIDs) > 0 && len(recoveringIDs) > 0 && len(survivorIDs) > 0:
 		intactIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })
@@ -159,6 +160,11 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 		}
 		return diagnosis{
 			fmt.Sprintf("no leader; %s, and those on %s are down", cause, d.nameNodes(downIDs)),
+			d.adviseStart(downIDs),
+		}
+	case len(downIDs) > 0 && len(demotedIDs) > 0:
+		return diagnosis{
+			fmt.Sprintf("no leader; the replicas on %s lost their vote while they were unavailable, and those on %s are down", d.nameNodes(demotedIDs), d.nameNodes(downIDs)),
 			d.adviseStart(downIDs),
 		}
 	case len(downIDs) > 0:
@@ -188,7 +194,7 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 }
 
 func (d diagnoser) describeRestarts(nodeIDs []uint32) string {
-	return fmt.Sprintf("the replicas on %s have restarted and may be stale copies", d.nameNodes(nodeIDs))
+	return fmt.Sprintf("the replicas on %s have restarted or paused and may be stale copies", d.nameNodes(nodeIDs))
 }
 
 func (d diagnoser) adviseStart(downIDs []uint32) string {

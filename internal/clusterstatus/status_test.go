@@ -100,11 +100,25 @@ func TestTwoRecoveringReplicasWithoutLeaderSuggestRecover(t *testing.T) {
 	for index, report := range reports {
 		status := report.Replicas[3].Status
 		status.Serving, status.LeaderNodeId, status.LastIndex, status.Recovering = false, 0, 9, index > 0
-		status.WaitReason = "no leader: of 3 voters, 2 have restarted and may have an old disk"
+		status.WaitReason = "no leader: of 3 voters, 2 have restarted or paused and may have an old disk"
 	}
 	problem := Assemble(clusterMap, reports).Problems[0]
-	require.Equal(t, "shard 3: no leader; the replicas on b:1, c:1 have restarted and may be stale copies", problem.Description)
+	require.Equal(t, "shard 3: no leader; the replicas on b:1, c:1 have restarted or paused and may be stale copies", problem.Description)
 	require.Contains(t, problem.Action, "primakv recover")
+}
+
+func TestDemotedReplicaExplainsWhyAMajorityElectsNoLeader(t *testing.T) {
+	clusterMap, reports := newHealthyCluster()
+	for _, report := range reports {
+		status := report.Replicas[3].Status
+		status.Serving, status.LeaderNodeId, status.LastIndex, status.DemotedNodeIds = false, 0, 9, []uint32{2}
+	}
+	reports[2] = nil
+	var descriptions []string
+	for _, problem := range Assemble(clusterMap, reports).Problems {
+		descriptions = append(descriptions, problem.Description)
+	}
+	require.Contains(t, descriptions, "shard 3: no leader; the replicas on b:1 lost their vote while they were unavailable, and those on c:1 are down")
 }
 
 // A growing cluster adds replicas to a few groups at a time, and the others match the map meanwhile.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -61,11 +63,14 @@ type testNode struct {
 	hungWork   []func()
 }
 
-// testProcess is one run of a node, and its eventloop.Loop and rpc.Sender.
+// testProcess is one run of a node, and its eventloop.Loop, rpc.Sender and continuity.Source.
 type testProcess struct {
 	*testCluster
 	node *testNode
 	host *Host
+
+	bootTimeOffset time.Duration
+	generation     uint64
 }
 
 func (p *testProcess) Post(callback func())     { p.After(0, callback) }
@@ -180,6 +185,7 @@ func (c *testCluster) start(ids ...uint32) {
 		var err error
 		p.host, err = Open(Config{
 			NodeID: id, Loops: []eventloop.Loop{p, p}, Log: node.log, Engine: node.engine, Sender: p, Marker: node.marker, Timing: c.timing,
+			Continuity:      continuity.NewMonitor(p, slog.New(slog.DiscardHandler)),
 			GetRecordFormat: func(keyspace.GroupID) RecordFormat { return listFormat{} },
 			OpenStateMachine: func(group keyspace.GroupID, _ eventloop.Loop, space engine.Space, replica Replica) StateMachine {
 				return openListMachine(c, group, space, replica)

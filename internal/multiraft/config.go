@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
@@ -27,6 +28,8 @@ type Config struct {
 	GetRecordFormat func(keyspace.GroupID) RecordFormat
 	Marker          recovery.Marker // With a slot for each group, or nil.
 	IsFrozen        bool            // The host starts as after Host.Freeze.
+	// Continuity reports the interruptions of the process. If it is nil, there are none.
+	Continuity *continuity.Monitor
 	// MemoryLimit is the memory for recent versions and entries, in bytes, which scales the defaults
 	// of Timing. 0 means 1 GiB.
 	MemoryLimit int64
@@ -71,6 +74,9 @@ type Timing struct {
 func (c Config) withDefaults() Config {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, 1<<30)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Continuity == nil {
+		c.Continuity = continuity.NewMonitor(stoppedClock{}, c.Logger)
+	}
 	if c.IsShortOfMemory == nil {
 		c.IsShortOfMemory = func(int64) bool { return false }
 	}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,26 +11,75 @@ import (
 )
 
 // A recovering replica counts only in a recovery quorum, which is 3 of 3 voters, but 2 of 2. A leader therefore
-// demotes a silent voter to a learner, so that the others can restart or pause beside it, and promotes it once it
+// demotes an unavailable voter to a learner, so that the others can restart or pause beside it, and promotes it once it
 // has caught up. To the cluster map it remains one of the group's replicas. See journal/continuous-trust.md.
 
-// demotionElectionTimeouts is the silence after which a voter is demoted. It exceeds an ordinary restart.
-const demotionElectionTimeouts = 4
+const (
+	// demotionElectionTimeouts is the silence after which a voter is demoted. It exceeds an ordinary restart.
+	demotionElectionTimeouts = 4
+	// Each demotion doubles that silence, up to maxDemotionBackoffs times, until the voter has been stable for the longest of them.
+	maxDemotionBackoffs = 2
+	// hungVoterTimeout applies to a voter that responds but acknowledges nothing. An election waits about as long for a sync.
+	hungVoterTimeout = time.Minute
+)
+
+func (r *replica) countDemotionTicks(backoffCount int) int {
+	return demotionElectionTimeouts * r.worker.host.electionTicks << min(backoffCount, maxDemotionBackoffs)
+}
+
+func (r *replica) tickDemotionBackoff(p *peer) {
+	if p.stableTicks > r.countDemotionTicks(maxDemotionBackoffs) {
+		p.demotionCount = 0
+	}
+}
 
 func (r *replica) isDemoted(id uint64) bool { return slices.Contains(r.applied.Demoted, id) }
 
 // isNewLearner reports whether the replica id is a learner that has never been a voter.
 func (r *replica) isNewLearner(id uint64) bool { return r.isLearner(id) && !r.isDemoted(id) }
 
-// shouldDemote requires an odd number of voters, whose majority is as large with one voter fewer, so that a commit
+// allowsDemotion requires an odd number of voters, whose majority is as large with one voter fewer, so that a commit
 // needs as many disks as before. Among an even number, a majority is already a recovery quorum.
-//
-// Overload demotes nobody: a late response ends the silence too, a stall of the leader counts as one tick, and a
-// node that answers health probes is not silent, whatever its replica does.
+func (r *replica) allowsDemotion() bool {
+	return len(r.applied.Voters)%2 == 1 && len(r.applied.Voters) > 1 && len(r.applied.Demoted) == 0
+}
+
 func (r *replica) shouldDemote(p *peer) bool {
-	return p.ticksSinceResponse > demotionElectionTimeouts*r.worker.host.electionTicks && r.isVoter(p.id) &&
-		r.worker.host.health.GetRoundTrip(keyspace.GetNodeID(p.id)) == 0 &&
-		len(r.applied.Voters)%2 == 1 && len(r.applied.Demoted) == 0 && r.hasQuorumWithout(p)
+	return r.isUnavailable(p) && r.isVoter(p.id) && r.allowsDemotion() && r.commitsWithout(p)
+}
+
+// isUnavailable is false for a peer that is merely overloaded: a late response ends its silence too, a stall of the leader
+// counts as one tick, and a node that answers health probes is not silent.
+func (r *replica) isUnavailable(p *peer) bool {
+	isSilent := p.ticksSinceResponse > r.countDemotionTicks(p.demotionCount) && r.worker.host.health.GetRoundTrip(keyspace.GetNodeID(p.id)) == 0
+	return isSilent || p.isShuttingDown || p.lagTracker.ticksSinceProgress > r.worker.config.Timing.countTicks(hungVoterTimeout)
+}
+
+// commitsWithout reports whether the other voters work as a quorum. Otherwise excluded could return, commit its own demotion,
+// and leave the group to voters that cannot commit.
+func (r *replica) commitsWithout(excluded *peer) bool {
+	stableCount := 1 // The leader.
+	for _, p := range r.leadership.peers {
+		if p != excluded && r.isVoter(p.id) && p.stableTicks > 0 {
+			stableCount++
+		}
+	}
+	return stableCount > len(r.applied.Voters)/2 && r.leadership.commitWaitTicks <= maxTicksSinceResponse
+}
+
+// awaitsOwnDemotion reports whether a node that shuts down should wait, so that the other nodes can restart without it at once.
+func (r *replica) awaitsOwnDemotion() bool {
+	return r.leaderID != 0 && r.leadership == nil && r.isVoter(r.id) && r.recovery.IsTrusted() && (r.allowsDemotion() || r.isDemoted(r.id))
+}
+
+// campaignIfRejoinNeedsElection spares a leader of two voters the wait for its quorum check. No quorum can confirm it
+// without p, which therefore rejoins only by voting.
+func (r *replica) campaignIfRejoinNeedsElection(p *peer) {
+	if p.recovery.GetPendingFenceIndex() != 0 && len(r.applied.Voters) == 2 && slices.Contains(r.applied.Voters, p.id) {
+		r.stepDown()
+		r.updateStore()
+		r.campaign()
+	}
 }
 
 // listDemoted returns the successor of ReplicaState.Demoted in configuration. A promotion takes effect only

@@ -155,3 +155,39 @@ func TestCopyFromDuringADemotionElectsNobodyAfterThePromotion(t *testing.T) {
 	c.waitUntilConverged()
 	require.Len(t, c.histories[0], 10)
 }
+
+func TestOthersMayRestartDirectlyAfterAGracefulStop(t *testing.T) {
+	for index, id := range threeNodes {
+		c := startCluster(t, 1, Timing{}, 3, threeNodes)
+		c.Advance(time.Second)
+		isStopped := false
+		c.getNode(id).process.host.TransferLeaderships(func() { isStopped = true })
+		c.waitUntil(400*time.Millisecond, func() bool { return isStopped })
+		c.crash(id)
+		c.Advance(10 * time.Millisecond)
+		otherIDs := slices.Delete(slices.Clone(threeNodes), index, index+1)
+		c.crash(otherIDs...)
+		c.start(otherIDs...)
+		c.write(0, 1)
+	}
+}
+
+func TestGroupResumesAfterARestartBesideAHungDisk(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.getNode(3).isSyncHung = true
+	c.write(0, 1)
+	c.Advance(hungVoterTimeout + time.Second)
+	c.crash(2)
+	c.start(2)
+	c.write(0, 1)
+}
+
+func TestSilentVoterIsNotDemotedWhileTheOthersCannotCommit(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.getNode(2).isSyncHung, c.getNode(3).isIsolated = true, true
+	c.call(1, c.makeWrite(0, 0))
+	c.Advance(5 * time.Second)
+	c.getNode(3).isIsolated = false
+	c.Advance(time.Second)
+	c.write(0, 1)
+}

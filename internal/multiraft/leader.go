@@ -39,8 +39,9 @@ type leadership struct {
 	snapshotCount  uint64
 	sendTurn       *sendTurn // nil unless a follower needs a large entry from the disk.
 
-	// commitWaitTicks counts the ticks with uncommitted entries since the commit index rose. lastCommitWaitTicks is its value before that.
+	// commitWaitTicks counts the ticks at which the entry at timedIndex was uncommitted. lastCommitWaitTicks is that of the previous one.
 	commitWaitTicks, lastCommitWaitTicks int
+	timedIndex                           uint64
 
 	nextReadCallbacks []func() // They wait for a round that has not started.
 	readRounds        []readRound
@@ -59,9 +60,11 @@ type peer struct {
 	stableTicks int
 	// readyTicks counts the latest of them at which it also had no apply backlog.
 	readyTicks      int
+	demotionCount   int // Since the peer was last stable for long.
 	isTrusted       bool
 	hasApplyBacklog bool
 	isShortOfMemory bool
+	isShuttingDown  bool
 	// The first entry, and the leadership's readyCount, of the latest append that had entries.
 	firstSentIndex, lastSentReady uint64
 
@@ -86,7 +89,7 @@ func (r *replica) awaitsOwnChange() bool { return r.leadership.changeIndex > r.a
 func (r *replica) beginLeadership() {
 	r.logger.Info("elected leader", "term", r.store.term)
 	r.recovery.RecordElection(r.store.term)
-	r.leadership, r.isLagging = &leadership{}, false
+	r.leadership, r.isLagging, r.store.ledTerm = &leadership{}, false, r.store.term
 	r.updatePeers()
 }
 
@@ -171,12 +174,13 @@ func (r *replica) tickLeader() {
 		p.stableTicks++
 		matchIndex := r.getProgress(p.id).Match
 		r.tickLag(p, matchIndex)
-		if !p.isResponsive() || p.repairIndex != 0 || matchIndex < l.lastTickCommit {
+		if !p.isResponsive() || p.isShuttingDown || p.repairIndex != 0 || matchIndex < l.lastTickCommit {
 			p.stableTicks = 0
 		}
 		if p.readyTicks++; p.stableTicks == 0 || p.hasApplyBacklog {
 			p.readyTicks = 0
 		}
+		r.tickDemotionBackoff(p)
 		r.tickOutgoingSnapshot(p)
 		r.repairPeer(p)
 	}
@@ -208,7 +212,7 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
 		p.ticksSinceResponse, p.isTrusted, p.hasApplyBacklog = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.HasApplyBacklog
-		p.repairIndex, p.isShortOfMemory = response.RepairIndex, response.IsShortOfMemory
+		p.repairIndex, p.isShortOfMemory, p.isShuttingDown = response.RepairIndex, response.IsShortOfMemory, response.IsShuttingDown
 		p.recovery.RecordResponse()
 		if response.Type == wire.RaftMessageType_RAFT_APPEND_RESPONSE {
 			p.lagTracker.recordProgress()

@@ -174,7 +174,7 @@ func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap boo
 	if len(record.Entries) == 0 && hadGap || record.FirstIndex > s.lastIndex()+1 {
 		return true
 	}
-	if len(record.Entries) > 0 {
+	if record.FirstIndex > 0 {
 		s.truncateSuffix(max(record.FirstIndex, s.baseIndex+1))
 	}
 	for _, entry := range decodeEntries(record.FirstIndex, record.Entries) {

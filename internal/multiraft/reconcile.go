@@ -39,7 +39,8 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		case r.isNewLearner(p.id) && !r.isDesired(p.id):
 			return raftpb.ConfChangeRemoveNode, p.id
 		case r.shouldDemote(p):
-			r.logger.Info("demoting a silent voter", "node", keyspace.GetNodeID(p.id))
+			r.logger.Info("demoting an unavailable voter", "node", keyspace.GetNodeID(p.id))
+			p.demotionCount++
 			return raftpb.ConfChangeAddLearnerNode, p.id
 		}
 	}

@@ -38,9 +38,9 @@ func (r *replica) markDurable(last recovery.Position) {
 	}
 }
 
-// hasLostState reports whether the disk provably lacks entries that the node has acknowledged.
+// hasLostState reports whether there is evidence that the disk lacks entries that the node has acknowledged.
 func (r *replica) hasLostState() bool {
-	return !r.recovery.IsTrusted() && r.store.getLast().IsBefore(r.worker.config.Marker.GetDurableEntry(r.group))
+	return r.recovery.MayBeRestored() || !r.recovery.IsTrusted() && r.store.getLast().IsBefore(r.worker.config.Marker.GetDurableEntry(r.group))
 }
 
 func (r *replica) attachRecovery() {
@@ -52,7 +52,10 @@ func (r *replica) attachRecovery() {
 
 // mergeFence must precede the handling of each incoming message. It may end the trust in the replica.
 func (r *replica) mergeFence(message *wire.RaftMessage) {
-	r.recovery.MergeFence(message)
+	wasTrusted := r.recovery.IsTrusted()
+	if r.recovery.MergeFence(message); wasTrusted && !r.recovery.IsTrusted() {
+		r.abandonLedTerm()
+	}
 	r.saveFence()
 }
 
@@ -74,6 +77,7 @@ func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 		p.isTrusted = false
 		r.recovery.HandleRejoinRequest(request, &p.recovery, r.getProgress(p.id).Match)
 		r.worker.markDirty(r)
+		r.campaignIfRejoinNeedsElection(p)
 	}
 }
 

@@ -145,7 +145,7 @@ func TestWaitReasonListsNoNodesOnceAllHaveAnswered(t *testing.T) {
 	c.requireNoLeader()
 	r := c.getReplica(1, 0)
 	c.waitUntil(time.Minute, func() bool { return strings.Contains(r.explainWait(), "2 have no data") })
-	require.Equal(t, "no leader: of 3 voters, 0 have restarted and may have an old disk, and 2 have no data; "+
+	require.Equal(t, "no leader: of 3 voters, 0 have restarted or paused and may have an old disk, and 2 have no data; "+
 		"run `primakv recover`", r.getStatus().WaitReason)
 }
 

@@ -57,10 +57,11 @@ type replica struct {
 	heldPings        []rpc.Call
 	electionDeadline time.Duration
 
-	timer    electionTimer
-	recovery *recovery.State
-	damage   damage
-	incoming *incomingSnapshot // nil unless a snapshot is being received.
+	timer         electionTimer
+	leaderSilence leaderSilence
+	recovery      *recovery.State
+	damage        damage
+	incoming      *incomingSnapshot // nil unless a snapshot is being received.
 	// removalAppliedNodeIDs holds the nodes that have durably applied the removal of this replica.
 	removalAppliedNodeIDs []uint32
 	// damagedNodeIDs holds the nodes whose last probe response has asked for a repair.
@@ -125,6 +126,7 @@ func (r *replica) tick() {
 	r.releaseFinishedApplyReservation()
 	r.resumeApplying()
 	r.recordTickCommit()
+	r.leaderSilence.elapsedTicks++
 	r.releasePings()
 	if r.leadership != nil {
 		r.tickLeader()
@@ -171,7 +173,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		r.logger.Warn("the replica has lost state", "error", err)
 	}
 	switch {
-	case !r.recovery.MayFollow(message.Term):
+	case r.dropsAfterSilence(message), !r.recovery.MayFollow(message.Term):
 	case message.Type == wire.RaftMessageType_RAFT_HEARTBEAT:
 		r.stepHeartbeat(message)
 	case message.Type == wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK:
@@ -221,7 +223,7 @@ func (r *replica) send(message *wire.RaftMessage) {
 	r.recovery.Stamp(message)
 	message.HasApplyBacklog = r.hasApplyBacklog()
 	message.IsShortOfMemory = r.shouldReportMemoryShortage()
-	message.RepairIndex = r.getRepairIndex()
+	message.RepairIndex, message.IsShuttingDown = r.getRepairIndex(), r.worker.isShuttingDown
 	if message.To == r.id {
 		r.receiveVote(message)
 	} else {

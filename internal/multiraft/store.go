@@ -39,6 +39,8 @@ type store struct {
 	fence              recovery.Fence
 	recordPosition     wal.Position
 
+	ledTerm uint64 // The last term in which this process has led the group, or 0.
+
 	// The entry before the first. Invariant: baseIndex <= checkpoint.AppliedIndex <= commit.
 	baseIndex, baseTerm uint64
 	locations           []entryLocation // Invariant: positions never fall as the index rises.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,10 +36,14 @@ func (r *replica) isSettled(p *peer) bool {
 	return p.readyTicks >= timing.countTicks(timing.LeaderTransferDelay)
 }
 
+// tickCommitWait times one entry at a time. The interval between two commits would be shorter, because syncs overlap.
 func (r *replica) tickCommitWait() {
-	if l := r.leadership; r.store.commit > l.lastTickCommit {
-		l.commitWaitTicks, l.lastCommitWaitTicks = 0, l.commitWaitTicks
-	} else if r.store.commit < r.store.lastIndex() {
+	l := r.leadership
+	if l.timedIndex != 0 && l.timedIndex <= r.store.commit || l.timedIndex == 0 && r.store.commit > l.lastTickCommit {
+		l.timedIndex, l.commitWaitTicks, l.lastCommitWaitTicks = 0, 0, l.commitWaitTicks
+	}
+	if r.store.commit < r.store.lastIndex() {
+		l.timedIndex = cmp.Or(l.timedIndex, r.store.lastIndex())
 		l.commitWaitTicks++
 	}
 }
@@ -109,12 +114,12 @@ func (r *replica) acceptTransfer(message *wire.RaftMessage) {
 	r.step(decodeMessage(message))
 }
 
-// transferLeaderships calls done once no leadership can be transferred and no successor needs a vote,
-// or at deadline.
+// transferLeaderships calls done once no leadership can be transferred, no successor needs a vote and no
+// demotion is due, or at deadline.
 func (w *worker) transferLeaderships(deadline time.Duration, done func()) {
 	isPending := false
 	for _, r := range w.replicas {
-		if r.leadership != nil && r.resign() || r.isElectionPending() {
+		if r.leadership != nil && r.resign() || r.isElectionPending() || r.awaitsOwnDemotion() {
 			isPending = true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -20,6 +21,8 @@ type worker struct {
 	index    int
 	loop     eventloop.Loop
 	topology *topology
+	// observed is from the latest frame or tick. Invariant: no replica has kept its trust through an interruption that it counts.
+	observed continuity.Observation
 
 	replicas        []*replica // In a deterministic order, for iteration.
 	replicasByGroup map[keyspace.GroupID]*replica
@@ -60,7 +63,7 @@ func (w *worker) owns(group keyspace.GroupID) bool { return w.host.workerOf(grou
 
 // start opens the worker's share of stores and starts its timer at a random phase.
 func (w *worker) start(stores []*store) {
-	w.runID = w.loop.Rand().Uint64()
+	w.runID, w.observed = w.loop.Rand().Uint64(), w.config.Continuity.Observe()
 	w.setTopology(w.topology)
 	for _, s := range stores {
 		if w.owns(s.group) {
@@ -80,6 +83,7 @@ func (w *worker) drawDuration(limit time.Duration) time.Duration {
 }
 
 func (w *worker) tick() {
+	w.setObservation(w.config.Continuity.Observe())
 	logStall(w.config.Logger, "an event loop was busy, or the process did not run", w.nextTickAt, w.loop.Now())
 	w.tickHealth()
 	w.scheduleTick(w.config.Timing.HeartbeatInterval)
@@ -154,8 +158,10 @@ func (w *worker) hasWorkIn(frame *wire.Frame) bool {
 }
 
 func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
+	w.setObservation(w.config.Continuity.Observe())
 	for _, message := range frame.RaftMessages {
 		if w.owns(message.Group) {
+			w.setObservation(w.config.Continuity.Receive(message, w.observed))
 			w.routeMessage(message)
 		}
 	}
@@ -191,6 +197,7 @@ func (w *worker) routeMessage(message *wire.RaftMessage) {
 func (w *worker) send(message *wire.RaftMessage) {
 	if address, ok := w.topology.addresses[keyspace.GetNodeID(message.To)]; ok {
 		message.Generation = w.topology.generation
+		w.config.Continuity.Stamp(message, w.observed)
 		w.config.Sender.SendRaft(address, message)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/metadata"
@@ -35,6 +36,8 @@ type Config struct {
 	// ShardMemoryLimit is the argument of shard.NewBudgets, in bytes. Zero selects shard.DefaultMemoryLimit.
 	ShardMemoryLimit int64
 	Logger           *slog.Logger
+	// Continuity is that of multiraft.Config.
+	Continuity *continuity.Monitor
 	// OpenMarker returns the restart marker of the node, with groupCount slots, or nil. It is called at most once,
 	// outside the loops, and may be nil itself.
 	OpenMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker

@@ -27,6 +27,6 @@ func (s *State) ExplainPreVote() string {
 	case t.emptyCount == 1:
 		action = "start all nodes that are down, which may have later entries, and only if that fails " + action
 	}
-	return fmt.Sprintf("of %d voters, %d have restarted and may have an old disk, and %d have no data; %s",
+	return fmt.Sprintf("of %d voters, %d have restarted or paused and may have an old disk, and %d have no data; %s",
 		t.voterCount, t.recoveringCount, t.emptyCount, action)
 }

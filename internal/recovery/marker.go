@@ -38,3 +38,10 @@ func (m Marker) SetDurableEntry(group keyspace.GroupID, entry Position) {
 		slot.writeCount.Add(1)
 	}
 }
+
+// LimitDurableEntry must precede the deliberate removal of the entries of group after last.
+func (m Marker) LimitDurableEntry(group keyspace.GroupID, last Position) {
+	if last.IsBefore(m.GetDurableEntry(group)) {
+		m.SetDurableEntry(group, last)
+	}
+}

@@ -23,7 +23,7 @@ func (s *State) MayFollow(term uint64) bool {
 func (s *State) HandleLeaderMessage(message *wire.RaftMessage) error {
 	err := s.checkLog(message)
 	if err != nil {
-		s.Distrust()
+		s.Distrust(message.Commit)
 	}
 	if !s.IsTrusted() && message.Term != s.rejoin.acceptedTerm {
 		s.rejoin.leaderMessage = message

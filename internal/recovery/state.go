@@ -13,7 +13,8 @@ type State struct {
 	random  *rand.Rand
 	trust   wire.ReplicaTrust // Never TRUST_EMPTY, which Stamp derives from the log.
 	// runID is random. It tells the replica's messages from those that it sent before its recovery began.
-	runID uint64
+	runID         uint64
+	mayBeRestored bool // From SuspectRestore until Trust.
 	// nodeFences is Fence.NodeFences for fence.
 	nodeFences []*wire.NodeFence
 
@@ -49,14 +50,21 @@ func (s *State) IsTrusted() bool { return s.trust == wire.ReplicaTrust_TRUST_CON
 
 // Trust ends the recovery of a replica that has won an election, or that can have no peer.
 func (s *State) Trust() {
-	s.trust = wire.ReplicaTrust_TRUST_CONFIRMED
+	s.trust, s.mayBeRestored = wire.ReplicaTrust_TRUST_CONFIRMED, false
 }
 
-// Distrust starts a new recovery, as a restart does. The caller must end a leadership.
-func (s *State) Distrust() {
-	s.runID, s.rejoin, s.election = s.drawID(), rejoin{}, election{}
+// Distrust starts a new recovery, as a restart does. The caller must end a leadership. A restored process
+// repeats the random numbers of its original, so salt must differ between the two.
+func (s *State) Distrust(salt uint64) {
+	s.runID, s.rejoin, s.election = s.drawID()^salt<<1, rejoin{}, election{}
 	s.trust = wire.ReplicaTrust_TRUST_RECOVERING
 }
+
+// SuspectRestore reports evidence, beyond a pause, that the recovering replica has returned to an earlier state.
+func (s *State) SuspectRestore() { s.mayBeRestored = true }
+
+// MayBeRestored reports whether SuspectRestore has been called since the replica was last trusted.
+func (s *State) MayBeRestored() bool { return s.mayBeRestored }
 
 // RecordWrite must precede a write after which the log ends at last.
 func (s *State) RecordWrite(last Position) {

@@ -37,6 +37,8 @@ type Server struct {
 	node      *node.Node
 	marker    atomic.Pointer[markerFile]
 
+	stopContinuityMonitor func() error
+
 	closeOnce      sync.Once
 	closeRequested chan struct{}
 	failureOnce    sync.Once
@@ -125,6 +127,8 @@ func (s *Server) startNode() error {
 	if s.config.TLS != nil {
 		checkCertificate = security.NewValidityCheck(s.config.TLS)
 	}
+	monitor, stopMonitor := startContinuityMonitor(s.config.Logger)
+	s.stopContinuityMonitor = stopMonitor
 	s.node, err = node.Start(node.Config{
 		Address:             s.address,
 		Zone:                s.config.Zone,
@@ -141,6 +145,7 @@ func (s *Server) startNode() error {
 		OnFailure:           s.reportFailure,
 		Halt:                s.haltOnFailure,
 		Upgrade:             s.newUpgradeConfig(),
+		Continuity:          monitor,
 		OpenMarker:          s.openMarker,
 		MarkOnlyCopy:        s.markOnlyCopy,
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,
@@ -212,8 +217,9 @@ func (s *Server) stopNode() error {
 		stopping.Go(loop.Stop)
 	}
 	stopping.Wait()
+	err := s.stopContinuityMonitor()
 	if isClosed(s.halted) {
-		return nil // A failed log or engine cannot be closed.
+		return err // A failed log or engine cannot be closed.
 	}
-	return errors.Join(s.store.close(), s.marker.Swap(nil).close())
+	return errors.Join(err, s.store.close(), s.marker.Swap(nil).close())
 }

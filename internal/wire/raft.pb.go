@@ -380,11 +380,19 @@ type RaftMessage struct {
 	// In a RAFT_HEARTBEAT: the leader's assessment of the recipient.
 	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
 	// The sender's node is short of memory, and its leader should refuse large writes.
-	IsShortOfMemory bool            `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
-	RecordRequest   *RecordRequest  `protobuf:"bytes,70,opt,name=record_request,json=recordRequest,proto3" json:"record_request,omitempty"`
-	RecordResponse  *RecordResponse `protobuf:"bytes,71,opt,name=record_response,json=recordResponse,proto3" json:"record_response,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsShortOfMemory bool `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
+	// The sender's node is shutting down, and its leader should demote it.
+	IsShuttingDown bool            `protobuf:"varint,67,opt,name=is_shutting_down,json=isShuttingDown,proto3" json:"is_shutting_down,omitempty"`
+	RecordRequest  *RecordRequest  `protobuf:"bytes,70,opt,name=record_request,json=recordRequest,proto3" json:"record_request,omitempty"`
+	RecordResponse *RecordResponse `protobuf:"bytes,71,opt,name=record_response,json=recordResponse,proto3" json:"record_response,omitempty"`
+	// If not 0: the sender's process, and the time on its clock. See package continuity.
+	SenderProcessId uint32 `protobuf:"fixed32,63,opt,name=sender_process_id,json=senderProcessId,proto3" json:"sender_process_id,omitempty"`
+	SenderTimeMs    uint64 `protobuf:"varint,64,opt,name=sender_time_ms,json=senderTimeMs,proto3" json:"sender_time_ms,omitempty"`
+	// If not 0: a process of the recipient's node, and a time that its clock has reached unless it was interrupted.
+	RecipientProcessId uint32 `protobuf:"fixed32,65,opt,name=recipient_process_id,json=recipientProcessId,proto3" json:"recipient_process_id,omitempty"`
+	MinRecipientTimeMs uint64 `protobuf:"varint,66,opt,name=min_recipient_time_ms,json=minRecipientTimeMs,proto3" json:"min_recipient_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -627,6 +635,13 @@ func (x *RaftMessage) GetIsShortOfMemory() bool {
 	return false
 }
 
+func (x *RaftMessage) GetIsShuttingDown() bool {
+	if x != nil {
+		return x.IsShuttingDown
+	}
+	return false
+}
+
 func (x *RaftMessage) GetRecordRequest() *RecordRequest {
 	if x != nil {
 		return x.RecordRequest
@@ -639,6 +654,34 @@ func (x *RaftMessage) GetRecordResponse() *RecordResponse {
 		return x.RecordResponse
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetSenderProcessId() uint32 {
+	if x != nil {
+		return x.SenderProcessId
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetSenderTimeMs() uint64 {
+	if x != nil {
+		return x.SenderTimeMs
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetRecipientProcessId() uint32 {
+	if x != nil {
+		return x.RecipientProcessId
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetMinRecipientTimeMs() uint64 {
+	if x != nil {
+		return x.MinRecipientTimeMs
+	}
+	return 0
 }
 
 // NodeFence is a log position that a trusted replica on one node must have reached.
@@ -1415,7 +1458,7 @@ type LogRecord struct {
 	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Vote   uint64 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	// Unless entries is empty, it replaces the log from first_index onward.
+	// Unless first_index is 0, entries replaces the log from there onward.
 	FirstIndex uint64       `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	Entries    []*RaftEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// As in ReplicaState.
@@ -1750,7 +1793,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xf8\t\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xd9\v\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1790,9 +1833,14 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12+\n" +
-	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12B\n" +
+	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12(\n" +
+	"\x10is_shutting_down\x18C \x01(\bR\x0eisShuttingDown\x12B\n" +
 	"\x0erecord_request\x18F \x01(\v2\x1b.primakv.wire.RecordRequestR\rrecordRequest\x12E\n" +
-	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponseJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"N\n" +
+	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponse\x12*\n" +
+	"\x11sender_process_id\x18? \x01(\aR\x0fsenderProcessId\x12$\n" +
+	"\x0esender_time_ms\x18@ \x01(\x04R\fsenderTimeMs\x120\n" +
+	"\x14recipient_process_id\x18A \x01(\aR\x12recipientProcessId\x121\n" +
+	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMsJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

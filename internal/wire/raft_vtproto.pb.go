@@ -52,8 +52,13 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RepairIndex = m.RepairIndex
 	r.RecipientLag = m.RecipientLag
 	r.IsShortOfMemory = m.IsShortOfMemory
+	r.IsShuttingDown = m.IsShuttingDown
 	r.RecordRequest = m.RecordRequest.CloneVT()
 	r.RecordResponse = m.RecordResponse.CloneVT()
+	r.SenderProcessId = m.SenderProcessId
+	r.SenderTimeMs = m.SenderTimeMs
+	r.RecipientProcessId = m.RecipientProcessId
+	r.MinRecipientTimeMs = m.MinRecipientTimeMs
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -492,6 +497,48 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.IsShuttingDown {
+		i--
+		if m.IsShuttingDown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.MinRecipientTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRecipientTimeMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.RecipientProcessId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RecipientProcessId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+	}
+	if m.SenderTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderTimeMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.SenderProcessId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SenderProcessId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfd
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -1880,6 +1927,21 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
+	if m.SenderProcessId != 0 {
+		n += 6
+	}
+	if m.SenderTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SenderTimeMs))
+	}
+	if m.RecipientProcessId != 0 {
+		n += 6
+	}
+	if m.MinRecipientTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRecipientTimeMs))
+	}
+	if m.IsShuttingDown {
+		n += 3
+	}
 	if m.RecordRequest != nil {
 		l = m.RecordRequest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3049,6 +3111,84 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 63:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderProcessId", wireType)
+			}
+			m.SenderProcessId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SenderProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderTimeMs", wireType)
+			}
+			m.SenderTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SenderTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 65:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecipientProcessId", wireType)
+			}
+			m.RecipientProcessId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecipientProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRecipientTimeMs", wireType)
+			}
+			m.MinRecipientTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRecipientTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 67:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShuttingDown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShuttingDown = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordRequest", wireType)
@@ -6761,6 +6901,84 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 63:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderProcessId", wireType)
+			}
+			m.SenderProcessId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SenderProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderTimeMs", wireType)
+			}
+			m.SenderTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SenderTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 65:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecipientProcessId", wireType)
+			}
+			m.RecipientProcessId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecipientProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRecipientTimeMs", wireType)
+			}
+			m.MinRecipientTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRecipientTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 67:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShuttingDown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShuttingDown = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordRequest", wireType)

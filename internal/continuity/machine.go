@@ -1,0 +1,77 @@
+package continuity
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// VMClockPath is the device through which Linux maps the hypervisor's struct vmclock_abi.
+const VMClockPath = "/dev/vmclock0"
+
+// The layout of struct vmclock_abi, from include/uapi/linux/vmclock-abi.h. Its fields are little-endian.
+const (
+	vmClockMagic            = 0x4b4c4356
+	vmClockFlagsOffset      = 24
+	vmClockGenerationFlag   = 1 << 8
+	vmClockGenerationOffset = 104
+)
+
+// Machine is the Source of a real process. The zero value has a constant generation.
+type Machine struct {
+	vmClock []byte // nil unless the hypervisor maintains a generation.
+}
+
+// MapGeneration makes m read the generation from the VMClock device at path, if that exists and has one.
+func (m *Machine) MapGeneration(path string) error {
+	device, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer device.Close()
+	// The driver maps exactly one read-only page.
+	page, err := unix.Mmap(int(device.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return fmt.Errorf("map %s: %w", path, err)
+	}
+	if binary.LittleEndian.Uint32(page) != vmClockMagic || binary.LittleEndian.Uint64(page[vmClockFlagsOffset:])&vmClockGenerationFlag == 0 {
+		return unix.Munmap(page)
+	}
+	m.vmClock = page
+	return nil
+}
+
+// ReadGeneration implements Source. One aligned word needs no sequence lock, and its byte order does not matter.
+func (m *Machine) ReadGeneration() uint64 {
+	if m.vmClock == nil {
+		return 0
+	}
+	return atomic.LoadUint64((*uint64)(unsafe.Pointer(&m.vmClock[vmClockGenerationOffset])))
+}
+
+// ReadBootTime implements Source.
+func (m *Machine) ReadBootTime() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(bootClockID, &now); err != nil {
+		panic(fmt.Sprintf("read clock %d: %v", bootClockID, err))
+	}
+	return time.Duration(now.Nano())
+}
+
+// Close must follow the last read.
+func (m *Machine) Close() error {
+	if m.vmClock == nil {
+		return nil
+	}
+	return unix.Munmap(m.vmClock)
+}

@@ -1,0 +1,187 @@
+// Package continuity detects that a process has not run continuously, and so may have been restored from a snapshot
+// of its machine's memory. Such a process has forgotten what it promised after the snapshot.
+//
+// A restore either moves the machine's clock to the present, which the process sees as a pause, or continues it from
+// the snapshot, which its peers see as lost time. A hypervisor may also announce it with a new generation. Each of
+// these is an interruption. None proves a rollback, so the only permitted reaction is to withdraw trust.
+//
+// A [Monitor] reads only its [Source], so it is deterministic in a simulation.
+package continuity
+
+import (
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+const (
+	// MaxGap is the length of a pause, or the time lost against a peer's clock, that is an interruption.
+	MaxGap = 2 * time.Second
+	// observationResolution keeps concurrent observers from writing one cache line at each call.
+	observationResolution = 10 * time.Millisecond
+)
+
+// Source is what a machine shows of its own continuity. Its methods may be called from any goroutine.
+type Source interface {
+	// ReadBootTime returns a monotonic time that includes suspensions.
+	ReadBootTime() time.Duration
+	// ReadGeneration returns a value that changes when the hypervisor restores the machine, or a constant.
+	ReadGeneration() uint64
+}
+
+// Monitor counts the interruptions of one process. Its methods may be called from any goroutine. Observe must be called
+// several times per MaxGap.
+type Monitor struct {
+	source    Source
+	logger    *slog.Logger
+	processID uint32 // Not 0. It tells this process's clock from that of the node's other processes.
+
+	mutex sync.Mutex // Serializes the writers of run and contacts.
+	run   atomic.Pointer[run]
+	// observedAt is the boot time of a recent observation. Invariant: run counts each pause before it.
+	observedAt atomic.Int64
+	contacts   atomic.Pointer[map[uint32]*atomic.Pointer[contact]] // By node ID. Each map is immutable.
+}
+
+// run is an immutable description of the time since the last interruption.
+type run struct {
+	Interruptions
+	generation uint64
+	lostTime   time.Duration // Added to the boot time, so that no loss counts twice.
+}
+
+// Interruptions counts events since the start of the process.
+type Interruptions struct {
+	Count int
+	// RestoreCount is the part of Count that a pause of the process alone cannot explain.
+	RestoreCount int
+}
+
+// Observation is the state of a process at one instant.
+type Observation struct {
+	Interruptions
+	Time     time.Duration // On the clock that the process shows to its peers.
+	bootTime time.Duration
+}
+
+// contact pairs the time at which a peer's process sent a message with a local boot time after its receipt. It is immutable.
+type contact struct {
+	processID          uint32
+	sentAt, receivedAt time.Duration
+}
+
+// getMinPeerTime returns a time that the peer's clock has reached at the boot time now, unless it has gone back or
+// lost MaxGap. The delay of a message only lowers the result, so no delay interrupts a process.
+func (c *contact) getMinPeerTime(now time.Duration) time.Duration {
+	return c.sentAt + max(0, now-c.receivedAt-MaxGap)
+}
+
+// NewMonitor returns the monitor of a process that has just started.
+func NewMonitor(source Source, logger *slog.Logger) *Monitor {
+	now := source.ReadBootTime()
+	m := &Monitor{source: source, logger: logger, processID: uint32(now) | 1}
+	m.run.Store(&run{generation: source.ReadGeneration()})
+	m.observedAt.Store(int64(now))
+	m.contacts.Store(&map[uint32]*atomic.Pointer[contact]{})
+	return m
+}
+
+// Observe detects a pause or a new generation. Its result counts each one that ended before the call.
+func (m *Monitor) Observe() Observation {
+	now := m.source.ReadBootTime()
+	previous := m.observedAt.Load()
+	if gap := now - time.Duration(previous); gap >= MaxGap || m.source.ReadGeneration() != m.run.Load().generation {
+		m.recordLocalInterruption(now)
+	} else if gap >= observationResolution {
+		m.observedAt.CompareAndSwap(previous, int64(now))
+	}
+	current := m.run.Load()
+	return Observation{current.Interruptions, now + current.lostTime, now}
+}
+
+// recordLocalInterruption does nothing if another goroutine has recorded the same one.
+func (m *Monitor) recordLocalInterruption(now time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	next, generation, gap := *m.run.Load(), m.source.ReadGeneration(), now-time.Duration(m.observedAt.Load())
+	switch {
+	case generation != next.generation:
+		next.generation = generation
+		next.RestoreCount++
+		m.startRun(next, "its virtual machine has a new generation")
+	case gap >= MaxGap:
+		m.startRun(next, "it did not run for "+gap.Round(time.Millisecond).String())
+	}
+	if gap >= MaxGap {
+		m.observedAt.Store(int64(now))
+	}
+}
+
+func (m *Monitor) startRun(next run, cause string) {
+	next.Count++
+	m.run.Store(&next)
+	m.logger.Warn("this node was interrupted; its replicas count toward a majority again once they have caught up", "cause", cause)
+}
+
+// Stamp tells the recipient of message which time its clock must have reached. observed is any earlier result of m.
+// Appends and their responses, which are most of the traffic, omit the sender's own time.
+func (m *Monitor) Stamp(message *wire.RaftMessage, observed Observation) {
+	if message.Type != wire.RaftMessageType_RAFT_APPEND && message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE {
+		message.SenderProcessId, message.SenderTimeMs = m.processID, uint64(observed.Time.Milliseconds())
+	}
+	if slot := (*m.contacts.Load())[keyspace.GetNodeID(message.To)]; slot != nil {
+		last := slot.Load()
+		message.RecipientProcessId, message.MinRecipientTimeMs = last.processID, uint64(last.getMinPeerTime(observed.bootTime).Milliseconds())
+	}
+}
+
+// Receive compares the clocks in message with observed, which must follow its receipt. It returns the successor of observed.
+func (m *Monitor) Receive(message *wire.RaftMessage, observed Observation) Observation {
+	if minTime := time.Duration(message.MinRecipientTimeMs) * time.Millisecond; message.RecipientProcessId == m.processID && observed.Time < minTime {
+		m.recordLostTime(minTime)
+		observed = m.Observe()
+	}
+	if message.SenderProcessId != 0 {
+		m.recordContact(keyspace.GetNodeID(message.From), contact{message.SenderProcessId, time.Duration(message.SenderTimeMs) * time.Millisecond, observed.bootTime})
+	}
+	return observed
+}
+
+// recordLostTime sets the clock to what a peer expects, unless it has reached minTime.
+func (m *Monitor) recordLostTime(minTime time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	next, now := *m.run.Load(), m.source.ReadBootTime()
+	if now+next.lostTime < minTime {
+		next.lostTime = minTime + MaxGap - now
+		next.RestoreCount++
+		m.startRun(next, "its clock has lost time against that of a peer")
+	}
+}
+
+// recordContact keeps the earlier contact while latest would show lost time, until the peer has learned of that.
+func (m *Monitor) recordContact(nodeID uint32, latest contact) {
+	slot := (*m.contacts.Load())[nodeID]
+	if slot == nil {
+		m.addPeer(nodeID, latest)
+		return
+	}
+	last := slot.Load()
+	if latest.processID != last.processID || latest.sentAt >= last.getMinPeerTime(latest.receivedAt)+observationResolution {
+		slot.CompareAndSwap(last, new(latest))
+	}
+}
+
+func (m *Monitor) addPeer(nodeID uint32, first contact) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	contacts := maps.Clone(*m.contacts.Load())
+	contacts[nodeID] = new(atomic.Pointer[contact])
+	contacts[nodeID].Store(&first)
+	m.contacts.Store(&contacts)
+}

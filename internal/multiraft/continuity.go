@@ -1,0 +1,90 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/primakv/primakv/internal/continuity"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file ends the trust in the replicas of a process that may have been restored from a snapshot of its memory.
+//
+// A restored leader may append entries before it learns of its interruption. They have the terms and indexes of other
+// entries that it has forgotten, and Raft would take them for equal. It therefore discards its uncommitted entries, and
+// its followers accept none until it has heard from them. See journal/continuous-trust.md.
+
+// stoppedClock is a continuity.Source that shows no interruption.
+type stoppedClock struct{}
+
+func (stoppedClock) ReadBootTime() time.Duration { return 0 }
+func (stoppedClock) ReadGeneration() uint64      { return 0 }
+
+// setObservation must precede the handling of each message and tick.
+func (w *worker) setObservation(observed continuity.Observation) {
+	previous := w.observed
+	if w.observed = observed; observed.Count == previous.Count || !w.topology.isReplicated {
+		return
+	}
+	for _, r := range w.replicas {
+		r.recovery.Distrust(uint64(observed.Time))
+		if observed.RestoreCount != previous.RestoreCount {
+			r.recovery.SuspectRestore()
+		}
+		r.abandonLedTerm()
+	}
+}
+
+// abandonLedTerm must follow the end of the replica's trust. It ends a leadership, and discards the entries that the
+// replica has appended as a leader and not committed. A crash could have lost them too, since it sends before it syncs.
+func (r *replica) abandonLedTerm() {
+	if r.updateStore(); r.role == raft.StateLeader {
+		r.stepDown()
+		r.updateStore()
+	}
+	s, lastIndex := r.store, r.store.lastIndex()
+	for lastIndex > s.commit && s.termAt(lastIndex) == s.ledTerm {
+		lastIndex--
+	}
+	if lastIndex == s.lastIndex() || r.isInstallingSnapshot() || r.worker.isFrozen {
+		return
+	}
+	s.truncateSuffix(lastIndex + 1)
+	s.ledTerm, r.heldAcknowledgement = 0, nil
+	r.recovery.RecordWrite(s.getLast())
+	r.worker.config.Marker.LimitDurableEntry(r.group, s.getLast())
+	record := s.makeRecord(nil)
+	record.FirstIndex = lastIndex + 1
+	s.recordPosition, r.lastWrite = r.worker.writer.append(record)
+	r.startRaft() // Its acknowledgements wait for lastWrite.
+}
+
+// leaderSilence is what a follower knows of the gaps between the messages of the leader of term.
+type leaderSilence struct {
+	term         uint64
+	elapsedTicks int
+	// isUnconfirmed means that the leader was silent for continuity.MaxGap, and may not have heard from the follower since.
+	isUnconfirmed bool
+	droppedIndex  uint64 // The first new entry of the last append that was dropped for that reason.
+}
+
+// dropsAfterSilence must be called for each message of a leader. It is true for the first append after a silence that would
+// extend the log. The leader repeats it after a response, which shows the leader whether it has lost time. No entry
+// is dropped twice, because the silence may be the transfer of that entry.
+func (r *replica) dropsAfterSilence(message *wire.RaftMessage) bool {
+	silence, lastIndex := &r.leaderSilence, r.store.lastIndex()
+	if message.Term != silence.term {
+		*silence = leaderSilence{term: message.Term}
+	}
+	if time.Duration(silence.elapsedTicks)*r.worker.config.Timing.HeartbeatInterval >= continuity.MaxGap {
+		silence.isUnconfirmed = true
+	}
+	silence.elapsedTicks = 0
+	if !silence.isUnconfirmed || message.Index > lastIndex || message.Index+uint64(len(message.Entries)) <= lastIndex {
+		return false
+	}
+	isDropped := silence.droppedIndex != lastIndex+1
+	silence.isUnconfirmed, silence.droppedIndex = false, lastIndex+1
+	return isDropped
+}
