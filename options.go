@@ -42,6 +42,20 @@ func WithLockTTL(ttl time.Duration) TxnOption {
 	return func(options *txnOptions) { options.LockTTL = ttl }
 }
 
+// WithRetryOf makes the transaction the next attempt after previous, which has failed. It keeps the priority
+// of the first attempt, as a rerun of Update does, so a retry loop around Begin eventually commits however
+// contended its keys are. Begin then waits behind older transactions on those keys, or for a short backoff,
+// and fails with ErrOverloaded if the deadline of its context is too near.
+//
+// previous should be a transaction of the same Client. The option has no effect if it is nil or has committed.
+func WithRetryOf(previous *Txn) TxnOption {
+	var retry coordinator.RetryState
+	if previous != nil {
+		retry = previous.unwrap().GetNextRetryState()
+	}
+	return func(options *txnOptions) { options.Retry = retry }
+}
+
 func applyOptions(options []TxnOption) coordinator.Options {
 	if len(options) == 0 {
 		return coordinator.Options{} // applied escapes to the heap.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -35,13 +34,10 @@ func (c *Client) FindBlockingLock(ctx context.Context, shard keyspace.GroupID, s
 	return result, nil
 }
 
-// ReleaseTurns does not wait for the shards. See coordinator.Coordinator.ReleaseTurns.
-func (c *Client) ReleaseTurns(retry coordinator.RetryState) {
-	c.chooseCoordinator().ReleaseTurns(retry)
+// ReleaseSpans does not wait for the shards. See coordinator.Coordinator.ReleaseSpans.
+func (c *Client) ReleaseSpans(retry coordinator.RetryState) {
+	c.chooseCoordinator().ReleaseSpans(retry)
 }
-
-// GetTurnAge implements coordinator.Txn.GetTurnAge.
-func (t *Txn) GetTurnAge() time.Duration { return t.txn.GetTurnAge() }
 
 // LimitReads must precede the transaction's reads. See coordinator.Txn.LimitReads.
 func (t *Txn) LimitReads(memory coordinator.ReadMemory) { t.txn.LimitReads(memory) }

@@ -42,11 +42,21 @@ func (c *Client) Begin(ctx context.Context, options coordinator.Options) (*Txn, 
 	}
 	options.Timeout = getTimeout(ctx)
 	w := c.newWaiter()
-	txn := c.chooseCoordinator().Begin(options, w.done)
+	txn := c.chooseRetryCoordinator(options.Retry).Begin(options, w.done)
 	if _, err := c.waitForBegin(ctx, w, txn); err != nil {
 		return nil, err
 	}
 	return &Txn{client: c, txn: txn}, nil
+}
+
+// chooseRetryCoordinator prefers the coordinator of the attempt that precedes retry.
+func (c *Client) chooseRetryCoordinator(retry coordinator.RetryState) *coordinator.Coordinator {
+	for index := 0; retry.Attempt > 0 && index < len(c.workers); index++ {
+		if candidate := c.workers[index].coordinator; candidate.HasPreviousAttempt(retry) {
+			return candidate
+		}
+	}
+	return c.chooseCoordinator()
 }
 
 func (c *Client) waitForBegin(ctx context.Context, w *waiter, txn *coordinator.Txn) (isDone bool, err error) {

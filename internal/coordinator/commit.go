@@ -347,6 +347,7 @@ func (m *commit) report(state txnState, err error) {
 	if done := m.done; done != nil {
 		m.done, m.txn.state, m.txn.failure, m.txn.prepared = nil, state, err, m.prepared
 		m.txn.mayHoldLocks = m.sentCount > 0 || m.isShared
+		m.txn.reportConflict(err)
 		m.txn.canRecycleWrites = state == stateCommitted && m.pendingCount == 0
 		done(err)
 	}

@@ -42,6 +42,8 @@ type Router interface {
 	CheckReplacement() *wire.Error
 	// ReadTimestamp returns the timestamp in the response to a forwarded request, unless it is from an outdated oracle.
 	ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wire.Error)
+	// ExpediteTimestamp spends more messages on the next GetTimestamp, to save a round trip.
+	ExpediteTimestamp()
 	// GetWindow returns the window that counts the calls to group.
 	GetWindow(group keyspace.GroupID) *loadcontrol.Window
 }
@@ -92,6 +94,9 @@ type Coordinator struct {
 	isHeartbeatScheduled bool
 	abortCount           int // Abort requests that no caller waits for.
 	recoveryCount        int // The recoveries in progress.
+
+	queueEntries       list[queueEntry] // Those that this coordinator renews.
+	isRenewalScheduled bool
 
 	watchSessions btree.Map[keyspace.GroupID, *watchSession]
 

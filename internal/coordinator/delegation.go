@@ -13,9 +13,9 @@ import (
 // A client with a small LoadShare sends a whole commit to its Delegate in one request.
 
 // tryDelegate reports whether it has sent the commit to a delegate. A one-phase commit is one request
-// already, and the holder of a turn must release it at the moment when Commit is sent.
+// already, and a holder must release its spans at the moment when Commit is sent.
 func (m *commit) tryDelegate() bool {
-	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.turn.isGranted ||
+	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.queue.priority != 0 ||
 		!m.loadShare.isSmall() || slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) {
 		return false
 	}

@@ -100,7 +100,10 @@ func (t *Txn) startCommit(lastPhase Phase, done func(error)) Task {
 		err = t.failure // ErrTxnAborted would advise a rerun.
 	}
 	if err != nil {
-		t.Discard(err)
+		isOpen := t.state == stateOpen
+		if t.Discard(err); isOpen {
+			t.reportConflict(err)
+		}
 		done(err)
 		return finishedTask{}
 	}

@@ -43,12 +43,13 @@ type harness struct {
 	loop        *eventloop.Scheduler
 	coordinator *Coordinator
 
-	exchanges   []*exchange
-	checked     int // The exchanges that expectSent has seen.
-	oracleTS    keyspace.Timestamp
-	oracleError *wire.Error
-	unreachable map[keyspace.GroupID]bool
-	windows     [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
+	exchanges    []*exchange
+	checked      int      // The exchanges that expectSent has seen.
+	reportedKeys [][]byte // Of the ReportConflict requests, which are no exchanges.
+	oracleTS     keyspace.Timestamp
+	oracleError  *wire.Error
+	unreachable  map[keyspace.GroupID]bool
+	windows      [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
 }
 
 func newHarness(t *testing.T) *harness {
@@ -68,7 +69,13 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 	h.exchanges = append(h.exchanges, &exchange{fmt.Sprintf("%s@%d", name, request.Group), request, done})
 }
 
-func (h *harness) Send(request *wire.Request) { h.Call(request.CloneVT(), 0, nil) }
+func (h *harness) Send(request *wire.Request) {
+	if report := request.GetReportConflict(); report != nil {
+		h.reportedKeys = append(h.reportedKeys, report.Keys...)
+	} else {
+		h.Call(request.CloneVT(), 0, nil)
+	}
+}
 
 func (h *harness) Cancel(request *wire.Request) {
 	for _, e := range h.exchanges {
@@ -78,6 +85,8 @@ func (h *harness) Cancel(request *wire.Request) {
 		}
 	}
 }
+
+func (*harness) ExpediteTimestamp() {}
 
 func (*harness) NotifyOnLockWait(*wire.Request, func()) {}
 

@@ -69,7 +69,7 @@ func (r *pageReader) fetchPage(p *page) {
 	t, options := r.merger.txn, r.merger.options
 	body := &wire.ScanRequest{
 		Ts: r.round.ts, SinceTs: r.round.sinceTS, Range: p.cursor.remainder, Limit: uint32(p.limit),
-		Reverse: options.Reverse, KeysOnly: options.KeysOnly, SkipLocked: options.SkipLocked,
+		Reverse: options.Reverse, KeysOnly: options.KeysOnly, SkipLocked: options.SkipLocked, Priority: t.queue.priority,
 		MaxSize: r.merger.getMaxPageSize(), NeedsFirstEntry: p.isNeeded, ReportsLock: t.load.readMemory != nil && !t.load.readMemory.MayWaitForLock(),
 	}
 	request := &wire.Request{Group: p.cursor.shard, Body: &wire.Request_Scan{Scan: body}}

@@ -85,15 +85,12 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 		}
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
 		p.prewrite = wire.PrewriteRequest{
-			Mutations: byShard[start:], Conditions: conditions, Digest: digest, RestoreLoad: t.options.RestoreLoad,
+			Mutations: byShard[start:], Conditions: conditions, Digest: digest, Priority: t.queue.priority, RestoreLoad: t.options.RestoreLoad,
 			GrowthAllowance: growthAllowance,
 			FailFast:        t.options.UsesRetry && t.options.Retry.Attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
 		if shard == primaryShard {
 			p.prewrite.ReadSetDigest = t.options.ReadSetDigest
-		}
-		if t.turn.isGranted {
-			p.prewrite.TurnTicket = t.options.Retry.Ticket
 		}
 	}
 	return participants, shards

@@ -104,7 +104,6 @@ func (t *Txn) waitForStartTS(resume func(), fail func(error)) {
 func (t *Txn) setStartTS(startTS keyspace.Timestamp) {
 	if t.startTS.CompareAndSwap(0, startTS) {
 		t.coordinator.addPin(t)
-		t.announceTurnHolder(startTS)
 	}
 }
 

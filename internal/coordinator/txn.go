@@ -20,7 +20,7 @@ type Options struct {
 	LockTTL           time.Duration // 0 selects an adaptive TTL.
 	// Timeout is the time that the caller allows, or 0. It bounds the wait for an overloaded shard.
 	Timeout time.Duration
-	// Retry makes Begin wait as Txn.Retry does, and gives Resume the turn that such a Begin obtained.
+	// Retry makes Begin wait as Txn.Retry does, and gives Resume the spans that such a Begin obtained.
 	Retry RetryState
 	// HasOldStartTS tells Resume that the StartTS was issued before the transaction began. It must not read.
 	HasOldStartTS bool
@@ -77,6 +77,7 @@ type Txn struct {
 	keys         keyTable // Invariant: once the state is not stateOpen, only RecycleWrites changes it.
 	ranges       []*scannedRange
 	queueScans   queueScanTable
+	prefetched   []readItem // See addPrefetchKeys.
 	// canRecycleWrites means that the transaction has committed and that all its prewrites are answered.
 	canRecycleWrites bool
 
@@ -84,7 +85,7 @@ type Txn struct {
 
 	pinNode          listNode[Txn]
 	pinnedAt         time.Duration
-	turn             turn
+	queue            txnQueueState
 	reservedKeys     [][]byte
 	reservationOwner uint64 // See getReservationOwner.
 	pendingReads     list[wire.Request]
@@ -98,10 +99,10 @@ type Txn struct {
 func (t *Txn) CancelBegin() { t.coordinator.loop.Post(t.releaseAll) }
 
 // Release frees the pin, the reservations and the pending reads, and decides nothing. The caller
-// then uses only ID, with which any coordinator may Resume the transaction and its turn.
+// then uses only ID, with which any coordinator may Resume the transaction and its spans. This one renews them until their timeout.
 func (t *Txn) Release() {
 	t.coordinator.loop.Post(func() {
-		t.turn.heldKeys, t.turn.holdsRanges = nil, false
+		t.queue.entry = nil
 		t.releaseAll()
 	})
 }
@@ -111,7 +112,7 @@ func (t *Txn) Release() {
 // Rollback, which aborts it for all of them. options.Primary is ignored.
 func (c *Coordinator) Resume(id TxnID, reads ReadSet, options Options, done func(error)) *Txn {
 	id.Primary, options.Primary = bytes.Clone(id.Primary), nil
-	t := &Txn{coordinator: c, options: options, isResumed: true, primary: id.Primary, turn: options.Retry.getTurn()}
+	t := &Txn{coordinator: c, options: options, isResumed: true, primary: id.Primary, queue: c.resumeQueueState(options.Retry)}
 	t.startTS.Store(id.StartTS)
 	t.load.mayStart = !options.HasOldStartTS
 	if err := cmp.Or(c.checkIDFields(id), options.check(), t.importReadSet(reads)); err != nil {
@@ -230,11 +231,11 @@ func (t *Txn) releaseAll() {
 	t.leaveClientWindow()
 }
 
-// releaseSnapshot frees the pin, the turn, the reservations and the pending reads. It may be repeated.
+// releaseSnapshot frees the pin, the spans, the reservations and the pending reads. It may be repeated.
 func (t *Txn) releaseSnapshot() {
+	t.leaveQueue()
 	t.isReleased = true
 	t.coordinator.removePin(t)
-	t.releaseTurn()
 	t.releaseReservations()
 	t.cancelReads()
 }

@@ -27,7 +27,7 @@ type checkStep struct {
 func (s *checkStep) sendValidations() {
 	for len(s.unsent) > 0 && s.pendingSize < maxValidationWindow {
 		v := s.unsent[0]
-		v.body.CommitTs, s.unsent = s.commitTS, s.unsent[1:]
+		v.body.CommitTs, v.body.Priority, s.unsent = s.commitTS, s.commit.txn.queue.priority, s.unsent[1:]
 		s.call(&wire.Request{Group: v.shard, Body: &wire.Request_Validate{Validate: v.body}}, (*wire.Response).GetError)
 	}
 	if s.pendingCount == 0 {
@@ -67,7 +67,7 @@ func isValueFailure(failure *wire.Error) bool {
 
 // confirmValueFailure fails the commit with failure, which shard reported for a prewrite, if the reads still hold
 // at a fresh timestamp. There is then a state in which both are true. Otherwise the commit fails with a conflict.
-// The unanswered prewrites continue meanwhile, and the commit keeps its turn, so that a rerun cannot starve.
+// The unanswered prewrites continue meanwhile, and the commit keeps its spans, so that a rerun cannot starve.
 func (m *commit) confirmValueFailure(shard keyspace.GroupID, failure *wire.Error) {
 	if m.hasValueFailure {
 		return

@@ -13,7 +13,7 @@ import (
 
 var (
 	samplePrewrite = &wire.PrewriteRequest{
-		StartTs: 300, Primary: []byte("a"), Participants: []uint32{1, 200}, Digest: 5, TtlMs: 6, TurnTicket: 7, OnePhase: true, FailFast: true, RestoreLoad: 9, GrowthAllowance: 300, ProofSecret: 9, ReadSetDigest: 11,
+		StartTs: 300, Primary: []byte("a"), Participants: []uint32{1, 200}, Digest: 5, TtlMs: 6, Priority: 7, OnePhase: true, FailFast: true, RestoreLoad: 9, GrowthAllowance: 300, ProofSecret: 9, ReadSetDigest: 11,
 		Mutations: []*wire.Mutation{{Operation: wire.Operation_ADD, Blind: true, ReadTs: 3, Key: []byte("b"), Value: []byte("value")}},
 	}
 	longPrewrite = &wire.PrewriteRequest{

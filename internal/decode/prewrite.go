@@ -45,7 +45,7 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest, omittedIndexes ...uint
 	}
 	p.PrewriteRequest = wire.PrewriteRequest{
 		StartTs: source.StartTs, Primary: copyBytes(source.Primary), Participants: append(p.participants[:0], source.Participants...),
-		Digest: source.Digest, TtlMs: source.TtlMs, TurnTicket: source.TurnTicket, OnePhase: source.OnePhase, FailFast: source.FailFast,
+		Digest: source.Digest, TtlMs: source.TtlMs, Priority: source.Priority, OnePhase: source.OnePhase, FailFast: source.FailFast,
 		ProofSecret: source.ProofSecret, GrowthAllowance: source.GrowthAllowance, ReadSetDigest: source.ReadSetDigest, RestoreLoad: source.RestoreLoad,
 	}
 	p.allocateMutations(len(source.Mutations))

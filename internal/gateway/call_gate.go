@@ -12,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/bufferbudget"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
@@ -19,21 +20,21 @@ const (
 	uncheckedDivisor = 4
 	// uncheckedCallDivisor is that ratio for budgets.calls.
 	uncheckedCallDivisor = 2
-	// turnWaiterDivisor is the ratio of budgets.calls to callGate.turnWaiters.
-	turnWaiterDivisor = 4
+	// queueWaiterDivisor is the ratio of budgets.calls to callGate.queueWaiters.
+	queueWaiterDivisor = 4
 	// recheckInterval separates the checks of a call that waits without memory or without a slot.
 	recheckInterval = 250 * time.Millisecond
 	// repeatedPingTimeout replaces availabilityTimeout as the wait for a ping that closely follows a failed one.
 	repeatedPingTimeout = 250 * time.Millisecond
 )
 
-// callGate keeps the calls that wait for an unavailable shard, a lock or a turn from filling budgets.work or budgets.calls.
+// callGate keeps the calls that wait for an unavailable shard, a lock or a contended key from filling budgets.work or budgets.calls.
 // A call either holds a slot in a bounded part of them, or has passed a check that it will not wait long.
 // It is safe for concurrent use.
 type callGate struct {
 	unchecked      tieredBudget        // Counts a part of budgets.work again. Nothing waits for it.
 	uncheckedCalls *semaphore.Weighted // Likewise for budgets.calls, in calls.
-	turnWaiters    *turnWaiters        // The calls that wait for a turn and do not fit into uncheckedCalls.
+	queueWaiters   *queueWaiters       // The calls that wait for a contended key and do not fit into uncheckedCalls.
 
 	mutex sync.Mutex
 	pings map[keyspace.GroupID]*shardPing // The latest of each shard.
@@ -52,7 +53,7 @@ func newCallGate(b *budgets) *callGate {
 	return &callGate{
 		unchecked:      newTieredBudget(b.workSize / uncheckedDivisor),
 		uncheckedCalls: semaphore.NewWeighted(b.callsSize / callOverhead / uncheckedCallDivisor),
-		turnWaiters:    newTurnWaiters(b.callsSize / callOverhead / turnWaiterDivisor),
+		queueWaiters:   newQueueWaiters(b.callsSize / callOverhead / queueWaiterDivisor),
 		pings:          map[keyspace.GroupID]*shardPing{},
 	}
 }
@@ -70,8 +71,8 @@ type gatePermit struct {
 	cluster      checkedCluster
 	getNeeds     func() *callNeeds
 	isChecked    bool
-	isCounted    bool                     // In gate.uncheckedCalls.
-	turnQueues   []coordinator.RetryQueue // Those of its slot in gate.turnWaiters, or nil.
+	isCounted    bool         // In gate.uncheckedCalls.
+	queuedSpans  []*wire.Span // Those of its slot in gate.queueWaiters, or nil.
 	reservations []*bufferbudget.Reservation
 }
 
@@ -115,7 +116,7 @@ func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
 // runWithShardChecks runs call, which admitRequest has admitted. Unless it holds a slot, it is canceled as soon as a later check
 // of its shards fails: a ping's answer may precede an outage, or come from a leader that has already lost its majority.
 func (p *gatePermit) runWithShardChecks(ctx context.Context, call func(context.Context) error) error {
-	if p.isCounted || p.turnQueues != nil {
+	if p.isCounted || p.queuedSpans != nil {
 		return call(ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -139,15 +140,15 @@ func (p *gatePermit) runWithShardChecks(ctx context.Context, call func(context.C
 	return err
 }
 
-// admitTurnWait covers a wait in queues, and may be called once. No check shows how long that lasts, so it always needs a slot.
-func (p *gatePermit) admitTurnWait(queues []coordinator.RetryQueue) error {
-	if len(queues) == 0 || p.tryCountCall() {
+// admitQueueWait covers a wait for spans, and may be called once. No check shows how long that lasts, so it always needs a slot.
+func (p *gatePermit) admitQueueWait(spans []*wire.Span) error {
+	if len(spans) == 0 || p.tryCountCall() {
 		return nil
 	}
-	if !p.gate.turnWaiters.tryAcquireSlot(queues) {
-		return errTooManyTurnWaiters
+	if !p.gate.queueWaiters.tryAcquireSlot(spans) {
+		return errTooManyQueueWaiters
 	}
-	p.turnQueues = queues
+	p.queuedSpans = spans
 	return nil
 }
 
@@ -184,9 +185,9 @@ func (p *gatePermit) release() {
 		p.isCounted = false
 		p.gate.uncheckedCalls.Release(1)
 	}
-	if p.turnQueues != nil {
-		p.gate.turnWaiters.releaseSlot(p.turnQueues)
-		p.turnQueues = nil
+	if p.queuedSpans != nil {
+		p.gate.queueWaiters.releaseSlot(p.queuedSpans)
+		p.queuedSpans = nil
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
@@ -71,11 +72,15 @@ func (n *callNeeds) addRange(keyRange coordinator.KeyRange, waitsForLocks bool) 
 	}
 }
 
-// addTurns adds the keys and ranges on which an attempt with retry takes turns.
-func (n *callNeeds) addTurns(retry coordinator.RetryState) {
-	reads := coordinator.ReadSet{Ranges: retry.Ranges}
-	for _, queue := range retry.Queues {
-		reads.Keys = append(reads.Keys, queue.Key)
+// addSpans adds the keys and ranges for which a Begin waits.
+func (n *callNeeds) addSpans(spans []*wire.Span) {
+	var reads coordinator.ReadSet
+	for _, span := range spans {
+		if span.Range == nil {
+			reads.Keys = append(reads.Keys, span.Key)
+		} else if span.Shard == 0 {
+			reads.Ranges = append(reads.Ranges, coordinator.KeyRange{Start: span.Range.Start, End: span.Range.End})
+		}
 	}
 	n.addReads(reads)
 }

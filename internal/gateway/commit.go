@@ -76,7 +76,7 @@ func (s service) commitWithReads(ctx context.Context, cluster *client.Client, ha
 		return nil, err
 	}
 	if err := txn.Commit(ctx); err != nil {
-		return nil, explainCommitError(err, handle.encodeRetryToken(txn.GetNextRetryState()))
+		return nil, explainCommitError(err, handle.encodeRetryToken(txn.GetNextRetryState(), cluster.ShardCount()))
 	}
 	return &api.Outcome{State: api.State_COMMITTED, CommitTs: txn.Prepared().CommitTS, NextTxn: <-nextTxn}, nil
 }

@@ -42,7 +42,6 @@ func (h *harness) startKeyRewriters(keys []string) {
 }
 
 func TestCallerWithRetryTokenCommitsOnLongContendedKeys(t *testing.T) {
-	t.Skip("needs the wait queue that replaces open turns")
 	const commitCount, maxAttemptCount = 3, 100
 	for _, keySizes := range [][]int{{1025}, {keyspace.MaxKeySize}, {1, keyspace.MaxKeySize}, {2000, 2001}} {
 		t.Run(fmt.Sprint(keySizes), func(t *testing.T) {

@@ -211,7 +211,7 @@ func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func
 	})
 	defer permit.release()
 	err = getAdmission(ctx).runRead(ctx, permit, getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
-		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{}); err != nil {
+		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{Retry: handle.retry}); err != nil {
 			return err
 		}
 		txn.LimitReads(memory)

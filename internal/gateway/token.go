@@ -12,17 +12,14 @@ import (
 )
 
 // tokenFormat is the first byte of a value that a caller receives and sends back. The payload and
-// a CRC-32 of both follow it. Formats 1 and 2 were read tokens without a checksum or a cluster.
+// a CRC-32 of both follow it. Formats 1 and 2 were read tokens without a checksum or a cluster, and 4 and 6 to 8 were retry tokens.
 type tokenFormat byte
 
 const (
 	cursorFormat    tokenFormat = 3  // The payload is the last key of a page.
-	attemptFormat   tokenFormat = 4  // The payload is an attemptHeader and a queue key.
+	attemptFormat   tokenFormat = 12 // The payload is a wire.AttemptState.
 	readTokenFormat tokenFormat = 5  // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
 	firstReadFormat tokenFormat = 16 // The payload is the hash of a read token. See addFirstRead.
-	turnTimeFormat  tokenFormat = 6  // The payload is a turnTime.
-	turnRangeFormat tokenFormat = 7  // The payload is a wire.KeyRange.
-	openTurnsFormat tokenFormat = 8  // The payload is empty. See attemptState.usesOpenTurns.
 )
 
 func (f tokenFormat) encode(payload []byte) []byte {

@@ -9,6 +9,7 @@ import (
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // service implements api.GatewayHandler. Its errors pass through convertError.
@@ -35,7 +36,7 @@ func (s service) createQueuedState(ctx context.Context, key []byte) (coordinator
 		return coordinator.RetryState{}, newArgumentError("wait_for_turn is set without primary")
 	}
 	first, err := s.createHandle(ctx, key, attemptState{})
-	return coordinator.RetryState{Attempt: 1, Ticket: first.id.StartTS, Queues: []coordinator.RetryQueue{{Key: key}}}, err
+	return coordinator.RetryState{Attempt: 1, Priority: first.id.StartTS, Spans: []*wire.Span{{Key: key}}}, err
 }
 
 // createHandle takes a start timestamp, once state allows. A nil primary selects a key on an available shard.
@@ -47,7 +48,6 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	if primary == nil {
 		primary = s.primaries.drawPrimary(ctx, cluster)
 	}
-	state.retry.MayKeepTurns = true // A transaction that only reads needs no further call.
 	var txn *client.Txn
 	beginTxn := func(ctx context.Context) (err error) {
 		txn, err = cluster.Begin(ctx, coordinator.Options{Primary: primary, Retry: state.retry})
@@ -58,10 +58,10 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	} else {
 		permit := s.gate.newPermit(cluster, math.MaxUint64, func(needs *callNeeds) {
 			needs.addOracle()
-			needs.addTurns(state.retry) // The turns ahead of it last until their timeouts while a lock blocks their holders.
+			needs.addSpans(state.retry.Spans) // The entries ahead of it last until their timeouts while a lock blocks their holders.
 		})
 		defer permit.release()
-		if err := permit.admitTurnWait(state.retry.Queues); err != nil {
+		if err := permit.admitQueueWait(state.retry.Spans); err != nil {
 			return txnHandle{}, err
 		}
 		if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {
@@ -72,8 +72,8 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	if err != nil {
 		return txnHandle{}, err
 	}
-	if len(state.retry.Queues) > 0 {
-		state.turnStartedAt = time.Now().Add(-txn.GetTurnAge())
+	if len(state.retry.Spans) > 0 {
+		state.startedAtMs = time.Now().UnixMilli()
 	}
 	txn.Release()
 	id := txn.ID()
@@ -122,7 +122,7 @@ func (s service) Abort(ctx context.Context, request *api.AbortRequest) (*api.Out
 	if err != nil {
 		return nil, err
 	}
-	cluster.ReleaseTurns(handle.retry)
+	cluster.ReleaseSpans(handle.retry)
 	permit := s.newPrimaryPermit(cluster, handle.id)
 	defer permit.release()
 	if err := permit.admitRequest(ctx, getAdmission(ctx).requestCost); err != nil {

@@ -118,7 +118,6 @@ func TestRetryTokenGivesTheTurnsOfSeveralKeys(t *testing.T) {
 }
 
 func TestCallerWithoutRetryTokenCommitsAmongGoWorkers(t *testing.T) {
-	t.Skip("needs the wait queue that replaces open turns")
 	commitAmongGoWorkers(t, hotKeys, 5, 1500, false)
 }
 

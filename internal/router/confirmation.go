@@ -31,10 +31,14 @@ type confirmation struct {
 	pendingTermCount int
 }
 
+// ExpediteTimestamp makes the next request to the oracle use a confirmation at any round trip.
+func (r *Router) ExpediteTimestamp() { r.timestamps.isExpedited = true }
+
 // callOracle passes done a response whose timestamps, if it has any, come from a confirmed leader.
 func (r *Router) callOracle(request *wire.GetTimestampsRequest, timeout time.Duration, done func(*wire.Response)) {
 	route := r.findRoute(keyspace.MetadataGroup)
-	isWorthwhile := !r.timestamps.isOracleNear || request.Count >= minSharedCount
+	isWorthwhile := !r.timestamps.isOracleNear || request.Count >= minSharedCount || r.timestamps.isExpedited
+	r.timestamps.isExpedited = false
 	if !isWorthwhile || r.maps.current == nil || route.leader == "" || r.loop.Now() < r.timestamps.confirmationPauseEnd {
 		r.Call(newTimestampsRequest(request, false), timeout, done)
 		return

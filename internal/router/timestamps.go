@@ -27,6 +27,7 @@ type timestampBatcher struct {
 	ignoresRestore  bool
 	// confirmationPauseEnd is the time until which the oracle is left to confirm its own leadership.
 	confirmationPauseEnd time.Duration
+	isExpedited          bool // See ExpediteTimestamp.
 	isOracleNear         bool // The oracle has once answered within minRoundTrip.
 	// recoveredTS is 0, or a timestamp from after the latest known recovery of the metadata group.
 	recoveredTS    *atomic.Uint64

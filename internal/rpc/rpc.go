@@ -15,7 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// MaxWait is the longest that a leader holds a request behind a lock or in a retry queue before it
+// MaxWait is the longest that a leader holds a request behind a lock or in the wait queue before it
 // answers BLOCKED. A longer delay therefore suggests a failed leader.
 const MaxWait = 500 * time.Millisecond
 

@@ -29,7 +29,9 @@ func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
 		proposals.progress.recordEntry(len(data), now)
 		proposals.endMerging(proposals.entries[0])
 		s.applyProposal(proposals.entries[0])
-		proposals.removeOldest()
+		if proposals.removeOldest(); len(s.leader.queue.deferred) > 0 {
+			s.leader.wake(&s.leader.queue.deferred)
+		}
 	} else {
 		s.applyEncoded(data)
 	}

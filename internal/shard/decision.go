@@ -75,7 +75,7 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 	default:
 		txn.isDeciding, txn.isAborting, txn.abortProposedAt = true, command.Abort != nil, l.config.Loop.Now()
 		l.proposeDecision(command, r)
-		l.expediteTurn(&txn.prewrite.PrewriteRequest)
+		l.expediteCommand(&txn.prewrite.PrewriteRequest, command)
 	}
 }
 

@@ -99,8 +99,8 @@ func (h *harness) RequestUrgentProposal() {
 }
 
 func (h *harness) Send(request *wire.Request) {
-	if acquire := request.GetAcquireTurn(); acquire != nil {
-		h.output = append(h.output, fmt.Sprintf("to leader of %s: open turn of %d ms", acquire.Key[len(localTag):], acquire.TimeoutMs))
+	if inherit := request.GetInheritPriority(); inherit != nil {
+		h.output = append(h.output, fmt.Sprintf("to other shard: %d inherits priority %d", inherit.StartTs, inherit.Priority))
 		return
 	}
 	finalize := request.GetFinalize()
@@ -362,7 +362,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	request := &wire.Request{Group: group}
 	switch a.data.Cmd {
 	case "read":
-		request.Body = &wire.Request_Read{Read: &wire.ReadRequest{Ts: startTS, SinceTs: a.getNumber("since"), HolderStartTs: a.getNumber("holder"), Keys: keys}}
+		request.Body = &wire.Request_Read{Read: &wire.ReadRequest{Ts: startTS, SinceTs: a.getNumber("since"), HolderStartTs: a.getNumber("holder"), Keys: keys, Priority: a.getNumber("priority")}}
 	case "scan":
 		request.Body = &wire.Request_Scan{Scan: &wire.ScanRequest{
 			Ts: startTS, Range: ranges[0], Limit: uint32(a.getNumber("limit")), Reverse: a.data.HasArg("reverse"), SkipLocked: a.data.HasArg("skip-locked"),
@@ -372,7 +372,7 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 		ttl := uint32(100)
 		a.data.MaybeScanArgs(a.t, "ttl", &ttl)
 		request.Body = &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
-			StartTs: startTS, Primary: primary, Mutations: a.getMutations(), Participants: []uint32{1, 2}, TtlMs: ttl, TurnTicket: a.getNumber("ticket"),
+			StartTs: startTS, Primary: primary, Mutations: a.getMutations(), Participants: []uint32{1, 2}, TtlMs: ttl, Priority: a.getNumber("priority"),
 			FailFast: a.data.HasArg("fail-fast"), Conditions: a.getConditions(), Digest: a.getNumber("digest"), RestoreLoad: a.getNumber("restore-load"),
 		}}
 		if prewrite := request.GetPrewrite(); a.data.HasArg("one-phase") {
@@ -395,14 +395,24 @@ func (a scriptArguments) buildRequest(group keyspace.GroupID) *wire.Request {
 	case "seal", "list-unsettled", "decide", "reopen":
 		request.Body = &wire.Request_Settlement{Settlement: a.buildSettlementRequest(primary)}
 	case "heartbeat":
-		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}}}
-	case "acquire-turn":
-		request.Body = &wire.Request_AcquireTurn{AcquireTurn: &wire.AcquireTurnRequest{
-			Key: keys[0], Ticket: startTS, Shared: a.data.HasArg("shared"), Open: a.data.HasArg("open"), TimeoutMs: uint32(a.getNumber("timeout")),
-			Attempt: uint32(a.getNumber("attempt")), OtherKeys: keys[1:],
-		}}
-	case "release-turn":
-		request.Body = &wire.Request_ReleaseTurn{ReleaseTurn: &wire.ReleaseTurnRequest{Key: keys[0], Ticket: startTS, Attempt: uint32(a.getNumber("attempt"))}}
+		request.Body = &wire.Request_Heartbeat{Heartbeat: &wire.HeartbeatRequest{StartTs: []uint64{startTS}, Priorities: []uint64{a.getNumber("priority")}}}
+	case "acquire":
+		acquire := &wire.AcquireSpansRequest{Priority: startTS, Attempt: uint32(a.getNumber("attempt")), MaxLockAgeMs: 100}
+		var mode string
+		a.data.MaybeScanArgs(a.t, "mode", &mode)
+		for _, key := range keys {
+			acquire.Spans = append(acquire.Spans, &wire.Span{Key: key, Mode: wire.SpanMode(wire.SpanMode_value["SPAN_MODE_"+strings.ToUpper(mode)])})
+		}
+		for _, keyRange := range ranges {
+			acquire.Spans = append(acquire.Spans, &wire.Span{Range: keyRange, Mode: wire.SpanMode_SPAN_MODE_READ})
+		}
+		request.Body = &wire.Request_AcquireSpans{AcquireSpans: acquire}
+	case "release":
+		request.Body = &wire.Request_ReleaseSpans{ReleaseSpans: &wire.ReleaseSpansRequest{Priority: startTS, Attempt: uint32(a.getNumber("attempt"))}}
+	case "inherit":
+		request.Body = &wire.Request_InheritPriority{InheritPriority: &wire.InheritPriorityRequest{StartTs: startTS, Priority: a.getNumber("priority")}}
+	case "report-conflict":
+		request.Body = &wire.Request_ReportConflict{ReportConflict: &wire.ReportConflictRequest{StartTs: startTS, Keys: keys}}
 	case "watch":
 		request.Body = &wire.Request_Watch{Watch: a.buildWatchRequest()}
 	case "release-reservations":

@@ -14,10 +14,11 @@ import (
 // request is a call that the leader has not answered yet.
 type request struct {
 	rpc.Call
-	deadline    time.Duration // When a waiting request is answered with BLOCKED.
-	isPreloaded bool
-	isPaced     bool // admitToDisk has counted the request.
-	isCharged   bool // The throttle has counted the request.
+	deadline      time.Duration // When a waiting request is answered with BLOCKED.
+	isPreloaded   bool
+	isPaced       bool // admitToDisk has counted the request.
+	isCharged     bool // The throttle has counted the request.
+	hasQueueEntry bool // The AcquireSpans request has been dispatched before.
 	// precedesOracleTS means that oracleSync.latestTS was issued after the request arrived.
 	precedesOracleTS bool
 	queriedStartTS   keyspace.Timestamp // The holder of the latest startHolderQuery.
@@ -39,9 +40,7 @@ type leader struct {
 	oracle       oracleSync
 	seal         leaderSeal
 	intents      intentTable
-	turns        turnTable
-	rangeTurns   []*rangeTurn // In ascending order of ticket.
-	rangePauses  rangePauseTable
+	queue        waitQueue
 	reservations reservationTable
 	watches      watchTable
 	contention   contentionSummary
@@ -51,7 +50,7 @@ type leader struct {
 	// unconfirmed holds the queries that wait for a confirmation of leadership. It has started for the first confirmingCount.
 	unconfirmed     []request
 	confirmingCount int
-	waiterCount     int // The requests that wait for a lock, the lease, the oracle or a turn.
+	waiterCount     int // The requests that wait for a lock, the lease, the oracle or in the wait queue.
 	waiterAccount   waiterAccount
 	// activeWaiters are the requests that wait for a preload, the throttle or the primary of a lock.
 	activeWaiters     map[*request]struct{}
@@ -99,11 +98,9 @@ func (s *Shard) StopLeading() {
 		unanswered = append(unanswered, txn.waiters...)
 		txn.leaderTxnState = leaderTxnState{}
 	}
-	for _, queue := range l.turns.Values() {
-		unanswered = append(unanswered, queue.waiters...)
-	}
-	for _, turn := range l.rangeTurns {
-		unanswered = append(append(unanswered, turn.acquires...), turn.waiters...)
+	unanswered = append(unanswered, l.queue.deferred...)
+	for entry := range l.queue.IterateEntries {
+		unanswered = append(unanswered, entry.Waiters...)
 	}
 	l.refundWatchMemory()
 	l.registeredReads.Close()
@@ -166,14 +163,14 @@ func (l *leader) dispatch(r request) {
 		l.handleListLocks(r, body.ListLocks)
 	case *wire.Request_Heartbeat:
 		l.handleHeartbeat(r, body.Heartbeat)
-	case *wire.Request_AcquireTurn:
-		l.handleAcquireTurn(r, body.AcquireTurn)
-	case *wire.Request_ReleaseTurn:
-		l.handleReleaseTurn(r, body.ReleaseTurn)
-	case *wire.Request_SetTurnHolder:
-		l.handleSetTurnHolder(r, body.SetTurnHolder)
-	case *wire.Request_ProbeLockWaits:
-		l.handleProbeLockWaits(r, body.ProbeLockWaits)
+	case *wire.Request_AcquireSpans:
+		l.handleAcquireSpans(r, body.AcquireSpans)
+	case *wire.Request_ReleaseSpans:
+		l.handleReleaseSpans(r, body.ReleaseSpans)
+	case *wire.Request_ReportConflict:
+		l.handleReportConflict(r, body.ReportConflict)
+	case *wire.Request_InheritPriority:
+		l.handleInheritPriority(r, body.InheritPriority)
 	case *wire.Request_ReleaseReservations:
 		l.handleReleaseReservations(r, body.ReleaseReservations)
 	case *wire.Request_Watch:

@@ -46,15 +46,10 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	if !l.admitToDisk(&r, prewrite) || !l.admitPrewrite(&r, prewrite) || l.throttleRequest(&r, getPrewriteCost(prewrite)) {
 		return
 	}
-	ticket := prewrite.TurnTicket
-	if l.excludeFromRangeTurns(r, prewrite, ticket) {
+	if l.yieldToQueue(r, prewrite) {
 		return
 	}
 	for _, mutation := range prewrite.Mutations {
-		if queue, exists := l.turns.Get(aliasKey(mutation.Key)); exists && !queue.admits(ticket) {
-			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has a retry queue"))
-			return
-		}
 		for held := l.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation); held = held.next {
 			if prewrite.FailFast && l.isConflictLikely(getReadTS(prewrite, mutation), mutation, held.txn) {
 				l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "is locked by a transaction that can commit only after this one started"))
@@ -86,7 +81,7 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	prewrite.GrowthAllowance = 0
 	l.propose(command, r)
 	prewrite.Conditions, prewrite.GrowthAllowance = conditions, growthAllowance // The command is encoded, and r may start over.
-	l.expediteTurn(prewrite)
+	l.expediteCommand(prewrite, command)
 }
 
 // isConflictLikely reports whether mutation, whose key was read at readTS, will conflict

@@ -20,6 +20,9 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 		return
 	}
 	ts := l.chooseReadTS(read.Ts, read.SinceTs)
+	if read.Priority != 0 {
+		read = l.fixEarlyReadTS(&r, ts)
+	}
 	if ts == 0 || read.Ts == 0 && slices.ContainsFunc(read.Keys, l.hasUndecidedWrite) {
 		// Without a fixed timestamp, a waiting read could starve.
 		r.Reply(new(wire.Response))
@@ -54,12 +57,16 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 }
 
 func (l *leader) hasUndecidedWrite(key []byte) bool {
+	return l.hasUndecidedLock(key) || l.intents.coversKeys(math.MaxUint64, key)
+}
+
+func (l *leader) hasUndecidedLock(key []byte) bool {
 	for held := l.locks.getLocks(key); held != nil; held = held.next {
 		if held.txn.release == nil {
 			return true
 		}
 	}
-	return l.intents.coversKeys(math.MaxUint64, key)
+	return false
 }
 
 // readKeys adds the values of one response to l.responses, or returns a lock as readKey does. A preload may have
@@ -95,7 +102,7 @@ func (l *leader) readKey(key []byte, ts keyspace.Timestamp, value *wire.Value) *
 			l.overlayLock(value, held)
 		}
 	}
-	_, value.Queued = l.turns.Get(aliasKey(key))
+	value.Queued = l.queue.HasKey(key)
 	return nil
 }
 

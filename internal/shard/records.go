@@ -92,8 +92,8 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 		s.store.DeleteLockValues(id.StartTS)
 	}
 	if s.leader != nil {
-		if isCommitted && isPrimary {
-			s.leader.finalizeTurn(&txn.prewrite.PrewriteRequest, record.CommitTS)
+		if isCommitted {
+			s.leader.recordCommitInQueue(&txn.prewrite.PrewriteRequest, record.CommitTS)
 		}
 		s.leader.notifyDecision(txn, record.CommitTS)
 		s.leader.wakeWaiters(txn)

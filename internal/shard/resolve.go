@@ -54,6 +54,9 @@ func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
 			}
 		}
 	}
+	for _, priority := range heartbeat.Priorities {
+		l.queue.Renew(priority, l.config.Loop.Now())
+	}
 	l.replicateIdleTimes(resets)
 	r.Reply(new(wire.Response))
 }
@@ -73,6 +76,7 @@ func (l *leader) sweep() {
 	for _, txn := range l.locks.txns {
 		if len(txn.waiters) > 0 {
 			l.reportLockWaits(txn)
+			l.lendPriority(txn)
 			l.expireWaiters(&txn.waiters)
 		}
 		l.resolve(txn)
@@ -82,8 +86,7 @@ func (l *leader) sweep() {
 	l.expireOracleWaiters(&l.oracle.checking)
 	l.expireOracleWaiters(&l.oracle.arrived)
 	l.expireWaiters(&l.intents.waiters)
-	l.expireTurns()
-	l.sweepRangeTurns()
+	l.sweepQueue()
 	l.expireReservations()
 	l.sweepRepeats()
 	l.recountWaiters()
@@ -91,7 +94,7 @@ func (l *leader) sweep() {
 		l.config.Replica.RequestProposal()
 	}
 	l.isSweepScheduled = false
-	if len(l.locks.txns)+l.waiterCount+len(l.activeWaiters)+l.turns.Len()+len(l.rangeTurns)+len(l.reservations.byExpiry) > 0 {
+	if len(l.locks.txns)+l.waiterCount+len(l.activeWaiters)+l.queue.Len()+len(l.reservations.byExpiry) > 0 {
 		l.scheduleSweep()
 	}
 }

@@ -83,7 +83,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 			l.includeKey(response.Validity, entry.Key)
 		}
 	} else {
-		_, response.Queued = l.turns.Get(aliasKey(keyspace.GetLowestKey(scan.Range.GetStart())))
+		response.Queued = l.queue.HasKey(keyspace.GetLowestKey(scan.Range.GetStart()))
 	}
 	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: response}})
 }

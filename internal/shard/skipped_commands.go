@@ -122,8 +122,8 @@ func (s *Shard) checkSkipped(received *wire.Request) *wire.Error {
 		startTS = body.GetStatus.StartTs
 	case *wire.Request_InspectLock:
 		startTS = body.InspectLock.StartTs
-	case *wire.Request_Heartbeat, *wire.Request_ReleaseTurn, *wire.Request_ReleaseReservations, *wire.Request_Fence, *wire.Request_Settlement, *wire.Request_Ping,
-		*wire.Request_SetTurnHolder, *wire.Request_ProbeLockWaits:
+	case *wire.Request_Heartbeat, *wire.Request_ReleaseSpans, *wire.Request_ReleaseReservations, *wire.Request_Fence, *wire.Request_Settlement, *wire.Request_Ping,
+		*wire.Request_InheritPriority:
 	default:
 		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "shard %d is read-only, because a logged command needs a damaged table", s.config.Group)
 	}

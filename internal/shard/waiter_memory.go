@@ -159,7 +159,7 @@ func (l *leader) setWaiterUsages(usages [waiterClassCount]int64) {
 
 // iterateWaiterLists yields each list of parked requests.
 func (l *leader) iterateWaiterLists(yield func([]request) bool) {
-	lists := [][]request{l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.repeats.deferred, l.repeats.due}
+	lists := [][]request{l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.repeats.deferred, l.repeats.due, l.queue.deferred}
 	if slices.ContainsFunc(lists, func(waiters []request) bool { return !yield(waiters) }) {
 		return
 	}
@@ -168,13 +168,8 @@ func (l *leader) iterateWaiterLists(yield func([]request) bool) {
 			return
 		}
 	}
-	for _, queue := range l.turns.Values() {
-		if !yield(queue.waiters) {
-			return
-		}
-	}
-	for _, turn := range l.rangeTurns {
-		if !yield(turn.acquires) || !yield(turn.waiters) {
+	for entry := range l.queue.IterateEntries {
+		if !yield(entry.Waiters) {
 			return
 		}
 	}

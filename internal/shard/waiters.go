@@ -75,7 +75,7 @@ func (l *leader) expireWaiters(waiters *[]request) {
 		l.waiterCount--
 		if r.isDropped() {
 			l.queueRepeat(r)
-		} else {
+		} else if !l.failIfWithdrawn(r) {
 			r.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "waited %v on shard %d", rpc.MaxWait, l.config.Group))
 		}
 		return true

@@ -273,10 +273,10 @@ type Request struct {
 	//	*Request_GetStatus
 	//	*Request_InspectLock
 	//	*Request_Heartbeat
-	//	*Request_AcquireTurn
-	//	*Request_ReleaseTurn
-	//	*Request_SetTurnHolder
-	//	*Request_ProbeLockWaits
+	//	*Request_AcquireSpans
+	//	*Request_ReleaseSpans
+	//	*Request_InheritPriority
+	//	*Request_ReportConflict
 	//	*Request_ReleaseReservations
 	//	*Request_ListLocks
 	//	*Request_Watch
@@ -451,37 +451,37 @@ func (x *Request) GetHeartbeat() *HeartbeatRequest {
 	return nil
 }
 
-func (x *Request) GetAcquireTurn() *AcquireTurnRequest {
+func (x *Request) GetAcquireSpans() *AcquireSpansRequest {
 	if x != nil {
-		if x, ok := x.Body.(*Request_AcquireTurn); ok {
-			return x.AcquireTurn
+		if x, ok := x.Body.(*Request_AcquireSpans); ok {
+			return x.AcquireSpans
 		}
 	}
 	return nil
 }
 
-func (x *Request) GetReleaseTurn() *ReleaseTurnRequest {
+func (x *Request) GetReleaseSpans() *ReleaseSpansRequest {
 	if x != nil {
-		if x, ok := x.Body.(*Request_ReleaseTurn); ok {
-			return x.ReleaseTurn
+		if x, ok := x.Body.(*Request_ReleaseSpans); ok {
+			return x.ReleaseSpans
 		}
 	}
 	return nil
 }
 
-func (x *Request) GetSetTurnHolder() *SetTurnHolderRequest {
+func (x *Request) GetInheritPriority() *InheritPriorityRequest {
 	if x != nil {
-		if x, ok := x.Body.(*Request_SetTurnHolder); ok {
-			return x.SetTurnHolder
+		if x, ok := x.Body.(*Request_InheritPriority); ok {
+			return x.InheritPriority
 		}
 	}
 	return nil
 }
 
-func (x *Request) GetProbeLockWaits() *ProbeLockWaitsRequest {
+func (x *Request) GetReportConflict() *ReportConflictRequest {
 	if x != nil {
-		if x, ok := x.Body.(*Request_ProbeLockWaits); ok {
-			return x.ProbeLockWaits
+		if x, ok := x.Body.(*Request_ReportConflict); ok {
+			return x.ReportConflict
 		}
 	}
 	return nil
@@ -658,20 +658,20 @@ type Request_Heartbeat struct {
 	Heartbeat *HeartbeatRequest `protobuf:"bytes,12,opt,name=heartbeat,proto3,oneof"`
 }
 
-type Request_AcquireTurn struct {
-	AcquireTurn *AcquireTurnRequest `protobuf:"bytes,13,opt,name=acquire_turn,json=acquireTurn,proto3,oneof"`
+type Request_AcquireSpans struct {
+	AcquireSpans *AcquireSpansRequest `protobuf:"bytes,13,opt,name=acquire_spans,json=acquireSpans,proto3,oneof"`
 }
 
-type Request_ReleaseTurn struct {
-	ReleaseTurn *ReleaseTurnRequest `protobuf:"bytes,14,opt,name=release_turn,json=releaseTurn,proto3,oneof"`
+type Request_ReleaseSpans struct {
+	ReleaseSpans *ReleaseSpansRequest `protobuf:"bytes,14,opt,name=release_spans,json=releaseSpans,proto3,oneof"`
 }
 
-type Request_SetTurnHolder struct {
-	SetTurnHolder *SetTurnHolderRequest `protobuf:"bytes,32,opt,name=set_turn_holder,json=setTurnHolder,proto3,oneof"`
+type Request_InheritPriority struct {
+	InheritPriority *InheritPriorityRequest `protobuf:"bytes,32,opt,name=inherit_priority,json=inheritPriority,proto3,oneof"`
 }
 
-type Request_ProbeLockWaits struct {
-	ProbeLockWaits *ProbeLockWaitsRequest `protobuf:"bytes,33,opt,name=probe_lock_waits,json=probeLockWaits,proto3,oneof"`
+type Request_ReportConflict struct {
+	ReportConflict *ReportConflictRequest `protobuf:"bytes,33,opt,name=report_conflict,json=reportConflict,proto3,oneof"`
 }
 
 type Request_ReleaseReservations struct {
@@ -757,13 +757,13 @@ func (*Request_InspectLock) isRequest_Body() {}
 
 func (*Request_Heartbeat) isRequest_Body() {}
 
-func (*Request_AcquireTurn) isRequest_Body() {}
+func (*Request_AcquireSpans) isRequest_Body() {}
 
-func (*Request_ReleaseTurn) isRequest_Body() {}
+func (*Request_ReleaseSpans) isRequest_Body() {}
 
-func (*Request_SetTurnHolder) isRequest_Body() {}
+func (*Request_InheritPriority) isRequest_Body() {}
 
-func (*Request_ProbeLockWaits) isRequest_Body() {}
+func (*Request_ReportConflict) isRequest_Body() {}
 
 func (*Request_ReleaseReservations) isRequest_Body() {}
 
@@ -1380,7 +1380,7 @@ var File_wire_frame_proto protoreflect.FileDescriptor
 
 const file_wire_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x1awire/lock_wait_probe.proto\x1a\x0fwire/raft.proto\x1a\x15wire/settlement.proto\x1a\x0ewire/txn.proto\x1a\x10wire/watch.proto\"\xe6\x01\n" +
+	"\x10wire/frame.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/delegation.proto\x1a\x0fwire/raft.proto\x1a\x15wire/settlement.proto\x1a\x0ewire/txn.proto\x1a\x15wire/wait_queue.proto\x1a\x10wire/watch.proto\"\xe6\x01\n" +
 	"\x05Frame\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.primakv.wire.RequestR\brequests\x124\n" +
 	"\tresponses\x18\x02 \x03(\v2\x16.primakv.wire.ResponseR\tresponses\x12>\n" +
@@ -1388,7 +1388,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xf7\x0e\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x81\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -1405,11 +1405,11 @@ const file_wire_frame_proto_rawDesc = "" +
 	"get_status\x18\n" +
 	" \x01(\v2\x1e.primakv.wire.GetStatusRequestH\x00R\tgetStatus\x12E\n" +
 	"\finspect_lock\x18\v \x01(\v2 .primakv.wire.InspectLockRequestH\x00R\vinspectLock\x12>\n" +
-	"\theartbeat\x18\f \x01(\v2\x1e.primakv.wire.HeartbeatRequestH\x00R\theartbeat\x12E\n" +
-	"\facquire_turn\x18\r \x01(\v2 .primakv.wire.AcquireTurnRequestH\x00R\vacquireTurn\x12E\n" +
-	"\frelease_turn\x18\x0e \x01(\v2 .primakv.wire.ReleaseTurnRequestH\x00R\vreleaseTurn\x12L\n" +
-	"\x0fset_turn_holder\x18  \x01(\v2\".primakv.wire.SetTurnHolderRequestH\x00R\rsetTurnHolder\x12O\n" +
-	"\x10probe_lock_waits\x18! \x01(\v2#.primakv.wire.ProbeLockWaitsRequestH\x00R\x0eprobeLockWaits\x12]\n" +
+	"\theartbeat\x18\f \x01(\v2\x1e.primakv.wire.HeartbeatRequestH\x00R\theartbeat\x12H\n" +
+	"\racquire_spans\x18\r \x01(\v2!.primakv.wire.AcquireSpansRequestH\x00R\facquireSpans\x12H\n" +
+	"\rrelease_spans\x18\x0e \x01(\v2!.primakv.wire.ReleaseSpansRequestH\x00R\freleaseSpans\x12Q\n" +
+	"\x10inherit_priority\x18  \x01(\v2$.primakv.wire.InheritPriorityRequestH\x00R\x0finheritPriority\x12N\n" +
+	"\x0freport_conflict\x18! \x01(\v2#.primakv.wire.ReportConflictRequestH\x00R\x0ereportConflict\x12]\n" +
 	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12?\n" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x122\n" +
@@ -1538,10 +1538,10 @@ var file_wire_frame_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 17: primakv.wire.GetStatusRequest
 	(*InspectLockRequest)(nil),         // 18: primakv.wire.InspectLockRequest
 	(*HeartbeatRequest)(nil),           // 19: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 20: primakv.wire.AcquireTurnRequest
-	(*ReleaseTurnRequest)(nil),         // 21: primakv.wire.ReleaseTurnRequest
-	(*SetTurnHolderRequest)(nil),       // 22: primakv.wire.SetTurnHolderRequest
-	(*ProbeLockWaitsRequest)(nil),      // 23: primakv.wire.ProbeLockWaitsRequest
+	(*AcquireSpansRequest)(nil),        // 20: primakv.wire.AcquireSpansRequest
+	(*ReleaseSpansRequest)(nil),        // 21: primakv.wire.ReleaseSpansRequest
+	(*InheritPriorityRequest)(nil),     // 22: primakv.wire.InheritPriorityRequest
+	(*ReportConflictRequest)(nil),      // 23: primakv.wire.ReportConflictRequest
 	(*ReleaseReservationsRequest)(nil), // 24: primakv.wire.ReleaseReservationsRequest
 	(*ListLocksRequest)(nil),           // 25: primakv.wire.ListLocksRequest
 	(*WatchRequest)(nil),               // 26: primakv.wire.WatchRequest
@@ -1582,10 +1582,10 @@ var file_wire_frame_proto_depIdxs = []int32{
 	17, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
 	18, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
 	19, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
-	20, // 14: primakv.wire.Request.acquire_turn:type_name -> primakv.wire.AcquireTurnRequest
-	21, // 15: primakv.wire.Request.release_turn:type_name -> primakv.wire.ReleaseTurnRequest
-	22, // 16: primakv.wire.Request.set_turn_holder:type_name -> primakv.wire.SetTurnHolderRequest
-	23, // 17: primakv.wire.Request.probe_lock_waits:type_name -> primakv.wire.ProbeLockWaitsRequest
+	20, // 14: primakv.wire.Request.acquire_spans:type_name -> primakv.wire.AcquireSpansRequest
+	21, // 15: primakv.wire.Request.release_spans:type_name -> primakv.wire.ReleaseSpansRequest
+	22, // 16: primakv.wire.Request.inherit_priority:type_name -> primakv.wire.InheritPriorityRequest
+	23, // 17: primakv.wire.Request.report_conflict:type_name -> primakv.wire.ReportConflictRequest
 	24, // 18: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
 	25, // 19: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
 	26, // 20: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
@@ -1631,10 +1631,10 @@ func file_wire_frame_proto_init() {
 	}
 	file_wire_cluster_proto_init()
 	file_wire_delegation_proto_init()
-	file_wire_lock_wait_probe_proto_init()
 	file_wire_raft_proto_init()
 	file_wire_settlement_proto_init()
 	file_wire_txn_proto_init()
+	file_wire_wait_queue_proto_init()
 	file_wire_watch_proto_init()
 	file_wire_frame_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Read)(nil),
@@ -1647,10 +1647,10 @@ func file_wire_frame_proto_init() {
 		(*Request_GetStatus)(nil),
 		(*Request_InspectLock)(nil),
 		(*Request_Heartbeat)(nil),
-		(*Request_AcquireTurn)(nil),
-		(*Request_ReleaseTurn)(nil),
-		(*Request_SetTurnHolder)(nil),
-		(*Request_ProbeLockWaits)(nil),
+		(*Request_AcquireSpans)(nil),
+		(*Request_ReleaseSpans)(nil),
+		(*Request_InheritPriority)(nil),
+		(*Request_ReportConflict)(nil),
 		(*Request_ReleaseReservations)(nil),
 		(*Request_ListLocks)(nil),
 		(*Request_Watch)(nil),

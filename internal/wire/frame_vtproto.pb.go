@@ -192,39 +192,39 @@ func (m *Request_Heartbeat) CloneVT() isRequest_Body {
 	return r
 }
 
-func (m *Request_AcquireTurn) CloneVT() isRequest_Body {
+func (m *Request_AcquireSpans) CloneVT() isRequest_Body {
 	if m == nil {
-		return (*Request_AcquireTurn)(nil)
+		return (*Request_AcquireSpans)(nil)
 	}
-	r := new(Request_AcquireTurn)
-	r.AcquireTurn = m.AcquireTurn.CloneVT()
+	r := new(Request_AcquireSpans)
+	r.AcquireSpans = m.AcquireSpans.CloneVT()
 	return r
 }
 
-func (m *Request_ReleaseTurn) CloneVT() isRequest_Body {
+func (m *Request_ReleaseSpans) CloneVT() isRequest_Body {
 	if m == nil {
-		return (*Request_ReleaseTurn)(nil)
+		return (*Request_ReleaseSpans)(nil)
 	}
-	r := new(Request_ReleaseTurn)
-	r.ReleaseTurn = m.ReleaseTurn.CloneVT()
+	r := new(Request_ReleaseSpans)
+	r.ReleaseSpans = m.ReleaseSpans.CloneVT()
 	return r
 }
 
-func (m *Request_SetTurnHolder) CloneVT() isRequest_Body {
+func (m *Request_InheritPriority) CloneVT() isRequest_Body {
 	if m == nil {
-		return (*Request_SetTurnHolder)(nil)
+		return (*Request_InheritPriority)(nil)
 	}
-	r := new(Request_SetTurnHolder)
-	r.SetTurnHolder = m.SetTurnHolder.CloneVT()
+	r := new(Request_InheritPriority)
+	r.InheritPriority = m.InheritPriority.CloneVT()
 	return r
 }
 
-func (m *Request_ProbeLockWaits) CloneVT() isRequest_Body {
+func (m *Request_ReportConflict) CloneVT() isRequest_Body {
 	if m == nil {
-		return (*Request_ProbeLockWaits)(nil)
+		return (*Request_ReportConflict)(nil)
 	}
-	r := new(Request_ProbeLockWaits)
-	r.ProbeLockWaits = m.ProbeLockWaits.CloneVT()
+	r := new(Request_ReportConflict)
+	r.ReportConflict = m.ReportConflict.CloneVT()
 	return r
 }
 
@@ -979,15 +979,15 @@ func (m *Request_Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_AcquireTurn) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_AcquireSpans) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_AcquireTurn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_AcquireSpans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.AcquireTurn != nil {
-		size, err := m.AcquireTurn.MarshalToSizedBufferVT(dAtA[:i])
+	if m.AcquireSpans != nil {
+		size, err := m.AcquireSpans.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -998,15 +998,15 @@ func (m *Request_AcquireTurn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_ReleaseTurn) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_ReleaseSpans) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_ReleaseTurn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_ReleaseSpans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ReleaseTurn != nil {
-		size, err := m.ReleaseTurn.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReleaseSpans != nil {
+		size, err := m.ReleaseSpans.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1225,15 +1225,15 @@ func (m *Request_Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_SetTurnHolder) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_InheritPriority) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_SetTurnHolder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_InheritPriority) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.SetTurnHolder != nil {
-		size, err := m.SetTurnHolder.MarshalToSizedBufferVT(dAtA[:i])
+	if m.InheritPriority != nil {
+		size, err := m.InheritPriority.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1246,15 +1246,15 @@ func (m *Request_SetTurnHolder) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_ProbeLockWaits) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_ReportConflict) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_ProbeLockWaits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_ReportConflict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ProbeLockWaits != nil {
-		size, err := m.ProbeLockWaits.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReportConflict != nil {
+		size, err := m.ReportConflict.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2117,26 +2117,26 @@ func (m *Request_Heartbeat) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_AcquireTurn) SizeVT() (n int) {
+func (m *Request_AcquireSpans) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.AcquireTurn != nil {
-		l = m.AcquireTurn.SizeVT()
+	if m.AcquireSpans != nil {
+		l = m.AcquireSpans.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
-func (m *Request_ReleaseTurn) SizeVT() (n int) {
+func (m *Request_ReleaseSpans) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ReleaseTurn != nil {
-		l = m.ReleaseTurn.SizeVT()
+	if m.ReleaseSpans != nil {
+		l = m.ReleaseSpans.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2261,26 +2261,26 @@ func (m *Request_Fence) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_SetTurnHolder) SizeVT() (n int) {
+func (m *Request_InheritPriority) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.SetTurnHolder != nil {
-		l = m.SetTurnHolder.SizeVT()
+	if m.InheritPriority != nil {
+		l = m.InheritPriority.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
-func (m *Request_ProbeLockWaits) SizeVT() (n int) {
+func (m *Request_ReportConflict) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ProbeLockWaits != nil {
-		l = m.ProbeLockWaits.SizeVT()
+	if m.ReportConflict != nil {
+		l = m.ReportConflict.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3364,7 +3364,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcquireTurn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcquireSpans", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3391,21 +3391,21 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_AcquireTurn); ok {
-				if err := oneof.AcquireTurn.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_AcquireSpans); ok {
+				if err := oneof.AcquireSpans.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &AcquireTurnRequest{}
+				v := &AcquireSpansRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_AcquireTurn{AcquireTurn: v}
+				m.Body = &Request_AcquireSpans{AcquireSpans: v}
 			}
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseTurn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseSpans", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3432,16 +3432,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_ReleaseTurn); ok {
-				if err := oneof.ReleaseTurn.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_ReleaseSpans); ok {
+				if err := oneof.ReleaseSpans.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ReleaseTurnRequest{}
+				v := &ReleaseSpansRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_ReleaseTurn{ReleaseTurn: v}
+				m.Body = &Request_ReleaseSpans{ReleaseSpans: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -3856,7 +3856,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SetTurnHolder", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritPriority", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3883,21 +3883,21 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_SetTurnHolder); ok {
-				if err := oneof.SetTurnHolder.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_InheritPriority); ok {
+				if err := oneof.InheritPriority.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &SetTurnHolderRequest{}
+				v := &InheritPriorityRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_SetTurnHolder{SetTurnHolder: v}
+				m.Body = &Request_InheritPriority{InheritPriority: v}
 			}
 			iNdEx = postIndex
 		case 33:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeLockWaits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportConflict", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3924,16 +3924,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_ProbeLockWaits); ok {
-				if err := oneof.ProbeLockWaits.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_ReportConflict); ok {
+				if err := oneof.ReportConflict.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ProbeLockWaitsRequest{}
+				v := &ReportConflictRequest{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_ProbeLockWaits{ProbeLockWaits: v}
+				m.Body = &Request_ReportConflict{ReportConflict: v}
 			}
 			iNdEx = postIndex
 		case 40:
@@ -6202,7 +6202,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcquireTurn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcquireSpans", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6229,21 +6229,21 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_AcquireTurn); ok {
-				if err := oneof.AcquireTurn.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_AcquireSpans); ok {
+				if err := oneof.AcquireSpans.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &AcquireTurnRequest{}
+				v := &AcquireSpansRequest{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_AcquireTurn{AcquireTurn: v}
+				m.Body = &Request_AcquireSpans{AcquireSpans: v}
 			}
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseTurn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseSpans", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6270,16 +6270,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_ReleaseTurn); ok {
-				if err := oneof.ReleaseTurn.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_ReleaseSpans); ok {
+				if err := oneof.ReleaseSpans.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ReleaseTurnRequest{}
+				v := &ReleaseSpansRequest{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_ReleaseTurn{ReleaseTurn: v}
+				m.Body = &Request_ReleaseSpans{ReleaseSpans: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -6694,7 +6694,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SetTurnHolder", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritPriority", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6721,21 +6721,21 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_SetTurnHolder); ok {
-				if err := oneof.SetTurnHolder.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_InheritPriority); ok {
+				if err := oneof.InheritPriority.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &SetTurnHolderRequest{}
+				v := &InheritPriorityRequest{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_SetTurnHolder{SetTurnHolder: v}
+				m.Body = &Request_InheritPriority{InheritPriority: v}
 			}
 			iNdEx = postIndex
 		case 33:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeLockWaits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportConflict", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6762,16 +6762,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Request_ProbeLockWaits); ok {
-				if err := oneof.ProbeLockWaits.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Request_ReportConflict); ok {
+				if err := oneof.ReportConflict.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ProbeLockWaitsRequest{}
+				v := &ReportConflictRequest{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Request_ProbeLockWaits{ProbeLockWaits: v}
+				m.Body = &Request_ReportConflict{ReportConflict: v}
 			}
 			iNdEx = postIndex
 		case 40:

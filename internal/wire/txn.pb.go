@@ -317,6 +317,8 @@ type ReadRequest struct {
 	HolderStartTs uint64 `protobuf:"varint,4,opt,name=holder_start_ts,json=holderStartTs,proto3" json:"holder_start_ts,omitempty"`
 	// If set, the response has a lock_digest.
 	WatchedRange *KeyRange `protobuf:"bytes,5,opt,name=watched_range,json=watchedRange,proto3" json:"watched_range,omitempty"`
+	// As in PrewriteRequest.
+	Priority uint64 `protobuf:"varint,12,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The leader, which is that of the primary, registers this read of the transaction at ts. See package readregistry.
 	RegisteredToken *ReadToken `protobuf:"bytes,15,opt,name=registered_token,json=registeredToken,proto3" json:"registered_token,omitempty"`
 	// The response has registered_tokens.
@@ -388,6 +390,13 @@ func (x *ReadRequest) GetWatchedRange() *KeyRange {
 		return x.WatchedRange
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 func (x *ReadRequest) GetRegisteredToken() *ReadToken {
@@ -596,7 +605,7 @@ type Value struct {
 	Found bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
 	// The key has a version above the read timestamp, so a put or delete of it must conflict.
 	Changed bool `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
-	// The key has a retry queue, so a write of it conflicts unless its transaction holds a turn.
+	// The wait queue has an entry for the key, so the write of a first attempt would conflict.
 	Queued        bool `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -732,7 +741,9 @@ type ScanRequest struct {
 	// Exempts the first entry from max_size.
 	NeedsFirstEntry bool `protobuf:"varint,10,opt,name=needs_first_entry,json=needsFirstEntry,proto3" json:"needs_first_entry,omitempty"`
 	// Returns locked_key instead of waiting for the lock of an undecided transaction.
-	ReportsLock   bool `protobuf:"varint,11,opt,name=reports_lock,json=reportsLock,proto3" json:"reports_lock,omitempty"`
+	ReportsLock bool `protobuf:"varint,11,opt,name=reports_lock,json=reportsLock,proto3" json:"reports_lock,omitempty"`
+	// As in PrewriteRequest.
+	Priority      uint64 `protobuf:"varint,12,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,12 +855,19 @@ func (x *ScanRequest) GetReportsLock() bool {
 	return false
 }
 
+func (x *ScanRequest) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*KeyValue            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The part of the range that was not examined. Absent if the scan reached its end.
 	Remainder *KeyRange `protobuf:"bytes,2,opt,name=remainder,proto3" json:"remainder,omitempty"`
-	// The lowest possible key of the range has a retry queue. Not set for skip_locked.
+	// The lowest possible key of the range has an entry in the wait queue. Not set for skip_locked.
 	Queued   bool      `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
 	Validity *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
 	// The key of the entry that max_size has excluded, if there is one. It is the first of remainder.
@@ -1138,8 +1156,8 @@ type PrewriteRequest struct {
 	// A hash of the mutations and conditions on all shards.
 	Digest uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	TtlMs  uint32 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	// The ticket of the retry-queue turn that the transaction holds on any key, or 0.
-	TurnTicket uint64 `protobuf:"varint,7,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
+	// The AcquireSpansRequest.priority of an attempt whose spans were granted, or 0.
+	Priority uint64 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Lets the only participant commit in the same command. It may also just prepare.
 	OnePhase bool `protobuf:"varint,8,opt,name=one_phase,json=onePhase,proto3" json:"one_phase,omitempty"`
 	// Asks for CONFLICT instead of a wait behind a lock whose commit would cause that conflict.
@@ -1230,9 +1248,9 @@ func (x *PrewriteRequest) GetTtlMs() uint32 {
 	return 0
 }
 
-func (x *PrewriteRequest) GetTurnTicket() uint64 {
+func (x *PrewriteRequest) GetPriority() uint64 {
 	if x != nil {
-		return x.TurnTicket
+		return x.Priority
 	}
 	return 0
 }
@@ -1293,7 +1311,9 @@ type ValidateRequest struct {
 	Keys     [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	Ranges   []*KeyRange            `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// If set, the check begins at this timestamp, which is below start_ts.
-	ReadTs        uint64 `protobuf:"varint,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	ReadTs uint64 `protobuf:"varint,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	// As in PrewriteRequest.
+	Priority      uint64 `protobuf:"varint,12,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1379,13 @@ func (x *ValidateRequest) GetRanges() []*KeyRange {
 func (x *ValidateRequest) GetReadTs() uint64 {
 	if x != nil {
 		return x.ReadTs
+	}
+	return 0
+}
+
+func (x *ValidateRequest) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -1698,8 +1725,10 @@ func (x *InspectLockRequest) GetPrewriteProof() []byte {
 
 // HeartbeatRequest restarts the TTL of some transactions' locks on one shard.
 type HeartbeatRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartTs       []uint64               `protobuf:"varint,1,rep,packed,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartTs []uint64               `protobuf:"varint,1,rep,packed,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	// Those of the entries of the wait queue whose TTL also restarts.
+	Priorities    []uint64 `protobuf:"varint,2,rep,packed,name=priorities,proto3" json:"priorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1741,282 +1770,11 @@ func (x *HeartbeatRequest) GetStartTs() []uint64 {
 	return nil
 }
 
-// AcquireTurnRequest is answered when the sender is first in the key's retry queue.
-type AcquireTurnRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The start timestamp of the sender's first attempt. The lowest ticket is served first.
-	Ticket uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// The sender only adds to the key. It gets its turn in order, but excludes nobody.
-	Shared bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
-	// The turn ends this long after its grant, unless it is released. The minimum is 100.
-	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// The sender's attempt has conflicted on the key, and its rerun may have no ticket. The leader answers at
-	// once, and may then give one turn to all such transactions.
-	Open bool `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
-	// The number of earlier attempts with this ticket.
-	Attempt uint32 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// With open: further keys that the rerun needs, on any shards. A leader that gives the open turn requests
-	// simultaneous ones for them, with its own timeout in timeout_ms, which is otherwise 0.
-	OtherKeys [][]byte `protobuf:"bytes,7,rep,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
-	// Without open, the request is for a turn on these ranges, and key is unused. That turn starts at once, and the
-	// response waits for the writes in progress. With open: the scanned range that contains key, if there is one.
-	Ranges []*KeyRange `protobuf:"bytes,8,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// With open: the time from the start of the sender's commit to its conflict.
-	CommitDurationUs uint32 `protobuf:"varint,9,opt,name=commit_duration_us,json=commitDurationUs,proto3" json:"commit_duration_us,omitempty"`
-	// Set by the leader that has received an open request. The request then applies to other_keys and ranges, and key is unused.
-	Inferred *InferredRetry `protobuf:"bytes,10,opt,name=inferred,proto3" json:"inferred,omitempty"`
-	// With a turn on ranges: the lowest shard of the ranges has granted it. That shard refuses with CONFLICT during
-	// the pause after an overlapping turn, and the others follow its decision.
-	IsGranted bool `protobuf:"varint,11,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
-	// The transaction without a turn whose start timestamp is ticket is still open. That renews the lease of each inferred
-	// turn that it may hold and that overlaps ranges. All other fields are unused.
-	IsRenewal     bool `protobuf:"varint,12,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcquireTurnRequest) Reset() {
-	*x = AcquireTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcquireTurnRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcquireTurnRequest) ProtoMessage() {}
-
-func (x *AcquireTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[21]
+func (x *HeartbeatRequest) GetPriorities() []uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcquireTurnRequest.ProtoReflect.Descriptor instead.
-func (*AcquireTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *AcquireTurnRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
+		return x.Priorities
 	}
 	return nil
-}
-
-func (x *AcquireTurnRequest) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
-func (x *AcquireTurnRequest) GetShared() bool {
-	if x != nil {
-		return x.Shared
-	}
-	return false
-}
-
-func (x *AcquireTurnRequest) GetTimeoutMs() uint32 {
-	if x != nil {
-		return x.TimeoutMs
-	}
-	return 0
-}
-
-func (x *AcquireTurnRequest) GetOpen() bool {
-	if x != nil {
-		return x.Open
-	}
-	return false
-}
-
-func (x *AcquireTurnRequest) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *AcquireTurnRequest) GetOtherKeys() [][]byte {
-	if x != nil {
-		return x.OtherKeys
-	}
-	return nil
-}
-
-func (x *AcquireTurnRequest) GetRanges() []*KeyRange {
-	if x != nil {
-		return x.Ranges
-	}
-	return nil
-}
-
-func (x *AcquireTurnRequest) GetCommitDurationUs() uint32 {
-	if x != nil {
-		return x.CommitDurationUs
-	}
-	return 0
-}
-
-func (x *AcquireTurnRequest) GetInferred() *InferredRetry {
-	if x != nil {
-		return x.Inferred
-	}
-	return nil
-}
-
-func (x *AcquireTurnRequest) GetIsGranted() bool {
-	if x != nil {
-		return x.IsGranted
-	}
-	return false
-}
-
-func (x *AcquireTurnRequest) GetIsRenewal() bool {
-	if x != nil {
-		return x.IsRenewal
-	}
-	return false
-}
-
-// InferredRetry describes a failed attempt that seems to belong to a retry loop without a ticket. If the timeout_ms
-// of its request is not 0, the next attempt gets a turn.
-type InferredRetry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From the attempt's start timestamp to its conflict.
-	DurationUs uint32 `protobuf:"varint,1,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
-	// The turn admits a prewrite whose start timestamp is at least this old.
-	MinAgeUs      uint32 `protobuf:"varint,2,opt,name=min_age_us,json=minAgeUs,proto3" json:"min_age_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InferredRetry) Reset() {
-	*x = InferredRetry{}
-	mi := &file_wire_txn_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InferredRetry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InferredRetry) ProtoMessage() {}
-
-func (x *InferredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InferredRetry.ProtoReflect.Descriptor instead.
-func (*InferredRetry) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *InferredRetry) GetDurationUs() uint32 {
-	if x != nil {
-		return x.DurationUs
-	}
-	return 0
-}
-
-func (x *InferredRetry) GetMinAgeUs() uint32 {
-	if x != nil {
-		return x.MinAgeUs
-	}
-	return 0
-}
-
-// ReleaseTurnRequest ends the turn of ticket, or refuses its waiting AcquireTurnRequest with CONFLICT.
-type ReleaseTurnRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for a turn on ranges.
-	Key    []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Ticket uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// A release that arrives after the AcquireTurnRequest of a later attempt has no effect.
-	Attempt uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// If not 0, the turn on ranges continues, but admits the prewrite that waits for it with this start timestamp.
-	// Sent by the leader of a shard on which that transaction already has a lock in the ranges.
-	AdmittedStartTs uint64 `protobuf:"varint,4,opt,name=admitted_start_ts,json=admittedStartTs,proto3" json:"admitted_start_ts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *ReleaseTurnRequest) Reset() {
-	*x = ReleaseTurnRequest{}
-	mi := &file_wire_txn_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseTurnRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseTurnRequest) ProtoMessage() {}
-
-func (x *ReleaseTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseTurnRequest.ProtoReflect.Descriptor instead.
-func (*ReleaseTurnRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *ReleaseTurnRequest) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *ReleaseTurnRequest) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
-func (x *ReleaseTurnRequest) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *ReleaseTurnRequest) GetAdmittedStartTs() uint64 {
-	if x != nil {
-		return x.AdmittedStartTs
-	}
-	return 0
 }
 
 type ReleaseReservationsRequest struct {
@@ -2030,7 +1788,7 @@ type ReleaseReservationsRequest struct {
 
 func (x *ReleaseReservationsRequest) Reset() {
 	*x = ReleaseReservationsRequest{}
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +1800,7 @@ func (x *ReleaseReservationsRequest) String() string {
 func (*ReleaseReservationsRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +1813,7 @@ func (x *ReleaseReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{24}
+	return file_wire_txn_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseReservationsRequest) GetStartTs() uint64 {
@@ -2091,7 +1849,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_wire_txn_proto_msgTypes[25]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +1861,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[25]
+	mi := &file_wire_txn_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +1874,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{25}
+	return file_wire_txn_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
@@ -2172,7 +1930,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_wire_txn_proto_msgTypes[26]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +1942,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[26]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +1955,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{26}
+	return file_wire_txn_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLocksResponse) GetTransactions() []*TxnLocks {
@@ -2226,7 +1984,7 @@ type TxnLocks struct {
 
 func (x *TxnLocks) Reset() {
 	*x = TxnLocks{}
-	mi := &file_wire_txn_proto_msgTypes[27]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +1996,7 @@ func (x *TxnLocks) String() string {
 func (*TxnLocks) ProtoMessage() {}
 
 func (x *TxnLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[27]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2009,7 @@ func (x *TxnLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLocks.ProtoReflect.Descriptor instead.
 func (*TxnLocks) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{27}
+	return file_wire_txn_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TxnLocks) GetStartTs() uint64 {
@@ -2300,13 +2058,14 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +
 	"\x06is_add\x18\x03 \x01(\bR\x05isAdd\x12,\n" +
-	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"\xad\x02\n" +
+	"\x12is_outcome_unknown\x18\x1e \x01(\bR\x10isOutcomeUnknown\"\xc9\x02\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
 	"\bsince_ts\x18\x03 \x01(\x04R\asinceTs\x12&\n" +
 	"\x0fholder_start_ts\x18\x04 \x01(\x04R\rholderStartTs\x12;\n" +
-	"\rwatched_range\x18\x05 \x01(\v2\x16.primakv.wire.KeyRangeR\fwatchedRange\x12B\n" +
+	"\rwatched_range\x18\x05 \x01(\v2\x16.primakv.wire.KeyRangeR\fwatchedRange\x12\x1a\n" +
+	"\bpriority\x18\f \x01(\x04R\bpriority\x12B\n" +
 	"\x10registered_token\x18\x0f \x01(\v2\x17.primakv.wire.ReadTokenR\x0fregisteredToken\x126\n" +
 	"\x17lists_registered_tokens\x18\x10 \x01(\bR\x15listsRegisteredTokens\"9\n" +
 	"\tReadToken\x12\x12\n" +
@@ -2329,7 +2088,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x06queued\x18\x04 \x01(\bR\x06queued\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xd4\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xf0\x02\n" +
 	"\vScanRequest\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\x05range\x12\x14\n" +
@@ -2343,7 +2102,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bmax_size\x18\t \x01(\rR\amaxSize\x12*\n" +
 	"\x11needs_first_entry\x18\n" +
 	" \x01(\bR\x0fneedsFirstEntry\x12!\n" +
-	"\freports_lock\x18\v \x01(\bR\vreportsLock\"\xfc\x01\n" +
+	"\freports_lock\x18\v \x01(\bR\vreportsLock\x12\x1a\n" +
+	"\bpriority\x18\f \x01(\x04R\bpriority\"\xfc\x01\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
@@ -2364,16 +2124,15 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\tCondition\x12%\n" +
 	"\x0emutation_index\x18\x01 \x01(\rR\rmutationIndex\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\x82\x04\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xfd\x03\n" +
 	"\x0fPrewriteRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x124\n" +
 	"\tmutations\x18\x03 \x03(\v2\x16.primakv.wire.MutationR\tmutations\x12\"\n" +
 	"\fparticipants\x18\x04 \x03(\rR\fparticipants\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x15\n" +
-	"\x06ttl_ms\x18\x06 \x01(\rR\x05ttlMs\x12\x1f\n" +
-	"\vturn_ticket\x18\a \x01(\x04R\n" +
-	"turnTicket\x12\x1b\n" +
+	"\x06ttl_ms\x18\x06 \x01(\rR\x05ttlMs\x12\x1a\n" +
+	"\bpriority\x18\a \x01(\x04R\bpriority\x12\x1b\n" +
 	"\tone_phase\x18\b \x01(\bR\bonePhase\x12\x1b\n" +
 	"\tfail_fast\x18\t \x01(\bR\bfailFast\x127\n" +
 	"\n" +
@@ -2383,13 +2142,14 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\fproof_secret\x18\v \x01(\x06R\vproofSecret\x12)\n" +
 	"\x10growth_allowance\x18\x0e \x01(\rR\x0fgrowthAllowance\x12!\n" +
 	"\frestore_load\x18( \x01(\x04R\vrestoreLoad\x12&\n" +
-	"\x0fread_set_digest\x18\x0f \x01(\x06R\rreadSetDigestJ\x04\b\r\x10\x0e\"\xa6\x01\n" +
+	"\x0fread_set_digest\x18\x0f \x01(\x06R\rreadSetDigestJ\x04\b\r\x10\x0e\"\xc2\x01\n" +
 	"\x0fValidateRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12.\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12\x17\n" +
-	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\"\x90\x01\n" +
+	"\aread_ts\x18\x05 \x01(\x04R\x06readTs\x12\x1a\n" +
+	"\bpriority\x18\f \x01(\x04R\bpriority\"\x90\x01\n" +
 	"\rCommitRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
@@ -2412,37 +2172,12 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x12InspectLockRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12%\n" +
-	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\"-\n" +
+	"\x0eprewrite_proof\x18\x03 \x01(\fR\rprewriteProof\"M\n" +
 	"\x10HeartbeatRequest\x12\x19\n" +
-	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\"\x97\x03\n" +
-	"\x12AcquireTurnRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1d\n" +
+	"\bstart_ts\x18\x01 \x03(\x04R\astartTs\x12\x1e\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x12\n" +
-	"\x04open\x18\x05 \x01(\bR\x04open\x12\x18\n" +
-	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x1d\n" +
-	"\n" +
-	"other_keys\x18\a \x03(\fR\totherKeys\x12.\n" +
-	"\x06ranges\x18\b \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12,\n" +
-	"\x12commit_duration_us\x18\t \x01(\rR\x10commitDurationUs\x127\n" +
-	"\binferred\x18\n" +
-	" \x01(\v2\x1b.primakv.wire.InferredRetryR\binferred\x12\x1d\n" +
-	"\n" +
-	"is_granted\x18\v \x01(\bR\tisGranted\x12\x1d\n" +
-	"\n" +
-	"is_renewal\x18\f \x01(\bR\tisRenewal\"N\n" +
-	"\rInferredRetry\x12\x1f\n" +
-	"\vduration_us\x18\x01 \x01(\rR\n" +
-	"durationUs\x12\x1c\n" +
-	"\n" +
-	"min_age_us\x18\x02 \x01(\rR\bminAgeUs\"\x84\x01\n" +
-	"\x12ReleaseTurnRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\x12*\n" +
-	"\x11admitted_start_ts\x18\x04 \x01(\x04R\x0fadmittedStartTs\"K\n" +
+	"priorities\x18\x02 \x03(\x04R\n" +
+	"priorities\"K\n" +
 	"\x1aReleaseReservationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xf0\x01\n" +
@@ -2487,7 +2222,7 @@ func file_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_txn_proto_goTypes = []any{
 	(TxnState)(0),                      // 0: primakv.wire.TxnState
 	(Operation)(0),                     // 1: primakv.wire.Operation
@@ -2512,13 +2247,10 @@ var file_wire_txn_proto_goTypes = []any{
 	(*FinalizeRequest)(nil),            // 20: primakv.wire.FinalizeRequest
 	(*InspectLockRequest)(nil),         // 21: primakv.wire.InspectLockRequest
 	(*HeartbeatRequest)(nil),           // 22: primakv.wire.HeartbeatRequest
-	(*AcquireTurnRequest)(nil),         // 23: primakv.wire.AcquireTurnRequest
-	(*InferredRetry)(nil),              // 24: primakv.wire.InferredRetry
-	(*ReleaseTurnRequest)(nil),         // 25: primakv.wire.ReleaseTurnRequest
-	(*ReleaseReservationsRequest)(nil), // 26: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 27: primakv.wire.ListLocksRequest
-	(*ListLocksResponse)(nil),          // 28: primakv.wire.ListLocksResponse
-	(*TxnLocks)(nil),                   // 29: primakv.wire.TxnLocks
+	(*ReleaseReservationsRequest)(nil), // 23: primakv.wire.ReleaseReservationsRequest
+	(*ListLocksRequest)(nil),           // 24: primakv.wire.ListLocksRequest
+	(*ListLocksResponse)(nil),          // 25: primakv.wire.ListLocksResponse
+	(*TxnLocks)(nil),                   // 26: primakv.wire.TxnLocks
 }
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
@@ -2537,15 +2269,13 @@ var file_wire_txn_proto_depIdxs = []int32{
 	9,  // 13: primakv.wire.ValidateRequest.ranges:type_name -> primakv.wire.KeyRange
 	3,  // 14: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
 	0,  // 15: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
-	9,  // 16: primakv.wire.AcquireTurnRequest.ranges:type_name -> primakv.wire.KeyRange
-	24, // 17: primakv.wire.AcquireTurnRequest.inferred:type_name -> primakv.wire.InferredRetry
-	9,  // 18: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
-	29, // 19: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 16: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
+	26, // 17: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_txn_proto_init() }
@@ -2559,7 +2289,7 @@ func file_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_txn_proto_rawDesc), len(file_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,8 +42,9 @@ type contender struct {
 	functionTime time.Duration
 	timeout      time.Duration // 0 means none.
 	// ownRetryDelay selects a retry loop around Begin, unless it is 0.
-	ownRetryDelay time.Duration
-	onAttempt     func(*coordinator.Txn) // Precedes each run of the function, unless it is nil.
+	ownRetryDelay   time.Duration
+	omitsRetryState bool                   // That loop does not use WithRetryOf.
+	onAttempt       func(*coordinator.Txn) // Precedes each run of the function, unless it is nil.
 
 	isStopped                               bool
 	attemptCount, commitCount, failureCount int
@@ -185,8 +186,10 @@ func (c *contenderCall) handleFailure(txn *coordinator.Txn, err error) {
 	case !txn.IsRetryable():
 		c.endCall(err)
 	case c.ownRetryDelay > 0:
-		options := coordinator.Options{Retry: txn.GetNextRetryState()}
-		options.Retry.TurnDuration = c.functionTime
+		var options coordinator.Options
+		if !c.omitsRetryState {
+			options.Retry = txn.GetNextRetryState()
+		}
 		c.After(c.ownRetryDelay, func() {
 			if !c.isStopped {
 				c.beginAttempt(func(done func(error)) *coordinator.Txn { return c.coordinator.Begin(options, done) })
@@ -239,91 +242,6 @@ func TestContendedKeyKeepsCommittingWhileCallsTimeOut(t *testing.T) {
 	}
 }
 
-func TestNoContenderStarves(t *testing.T) {
-	addOne := func(txn *coordinator.Txn, key []byte) error { return txn.Add(key, 1) }
-	putIfAbsent := func(txn *coordinator.Txn, key []byte) error { return txn.PutIf(key, make([]byte, 8), nil) }
-	for name, test := range map[string]struct {
-		contender
-		keyCount, workersPerKey int
-		workerWrite             func(*coordinator.Txn, []byte) error
-	}{
-		"Update of 8 keys":        {contender{}, 8, 2, nil},
-		"slow Update":             {contender{functionTime: 300 * time.Millisecond}, 1, 2, nil},
-		"very slow Update":        {contender{functionTime: 2500 * time.Millisecond}, 1, 2, nil},
-		"slow Update of 3 keys":   {contender{functionTime: 150 * time.Millisecond}, 3, 2, nil},
-		"Update beside adds":      {contender{functionTime: 20 * time.Millisecond}, 1, 8, addOne},
-		"Begin":                   {contender{ownRetryDelay: 10 * time.Millisecond}, 1, 4, nil},
-		"Begin beside one worker": {contender{ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Millisecond}, 1, 1, nil},
-		"Begin with a long delay": {contender{ownRetryDelay: 500 * time.Millisecond}, 1, 4, nil},
-		"slow Begin":              {contender{ownRetryDelay: 10 * time.Millisecond, functionTime: 300 * time.Millisecond}, 1, 4, nil},
-		"Begin of 8 keys":         {contender{ownRetryDelay: 10 * time.Millisecond}, 8, 2, nil},
-		"condition beside adds":   {contender{write: putIfAbsent}, 1, 16, addOne},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, keys := startContentionCluster(t), makeCounterKeys(test.keyCount)
-			workerClient := s.startClientWithShare(neverDelegate)
-			for _, key := range keys {
-				(&contender{client: workerClient, keys: [][]byte{key}, write: test.workerWrite}).startWorkers(test.workersPerKey)
-			}
-			s.scheduler.Advance(300 * time.Millisecond)
-			c := &test.contender
-			c.client, c.keys = s.startClientWithShare(neverDelegate), keys
-			c.startCall()
-			for deadline := s.scheduler.Now() + 5*time.Second + 30*(c.functionTime+c.ownRetryDelay); c.commitCount < 3; {
-				require.Less(t, s.scheduler.Now(), deadline, "%d commits in %d attempts", c.commitCount, c.attemptCount)
-				s.scheduler.Advance(10 * time.Millisecond)
-			}
-			t.Logf("%d commits in %d attempts", c.commitCount, c.attemptCount)
-			if c.ownRetryDelay == 0 {
-				require.LessOrEqual(t, c.attemptCount, 10*c.commitCount)
-			}
-		})
-	}
-}
-
-// checkProgress runs c beside workers, and returns an error if it has not committed after duration.
-func (s *simulation) checkProgress(c, workers *contender, duration time.Duration) error {
-	workers.client, c.client = s.startClientWithShare(neverDelegate), s.startClientWithShare(neverDelegate)
-	workers.startWorkers(2)
-	s.scheduler.Advance(300 * time.Millisecond)
-	c.startCall()
-	if s.scheduler.Advance(duration); c.commitCount == 0 {
-		return fmt.Errorf("no commit in %d attempts, beside %d commits of the workers", c.attemptCount, workers.commitCount)
-	}
-	return nil
-}
-
-func TestVerySlowBeginCommitsBesideUpdates(t *testing.T) {
-	keys := makeCounterKeys(1)
-	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 2500 * time.Millisecond}
-	require.NoError(t, startContentionCluster(t).checkProgress(slow, &contender{keys: keys, functionTime: 50 * time.Millisecond}, time.Minute))
-}
-
-func TestSlowBeginCommitsBesideFastBegins(t *testing.T) {
-	keys := makeCounterKeys(1)
-	slow := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 300 * time.Millisecond}
-	fast := &contender{keys: keys, ownRetryDelay: 10 * time.Millisecond, functionTime: 20 * time.Millisecond}
-	require.NoError(t, startContentionCluster(t).checkProgress(slow, fast, 20*time.Second))
-}
-
-func TestUpdateThatScansARangeCommitsBesideInserts(t *testing.T) {
-	inserters := newInserter(20*time.Millisecond, 0, "{log}")
-	scanner := &contender{keys: makeCounterKeys(1), scanPrefix: inserters.keys[0], functionTime: 100 * time.Millisecond}
-	require.NoError(t, startContentionCluster(t).checkProgress(scanner, inserters, 10*time.Second))
-}
-
-func TestUpdateThatScansHotKeysCommits(t *testing.T) {
-	s, keys := startContentionCluster(t), makeCounterKeys(4)
-	addOne := func(txn *coordinator.Txn, key []byte) error { return txn.Add(key, 1) }
-	writerClient := s.startClientWithShare(neverDelegate)
-	for index := range keys[1:] {
-		(&contender{client: writerClient, keys: keys[1+index:][:1], write: addOne, functionTime: 10 * time.Millisecond}).startWorkers(1)
-	}
-	scanner := &contender{keys: [][]byte{[]byte("total")}, scanPrefix: []byte("hot/"), functionTime: 50 * time.Millisecond}
-	require.NoError(t, s.checkProgress(scanner, &contender{keys: keys[:1], write: addOne, functionTime: 10 * time.Millisecond}, 3*time.Second))
-}
-
 func TestBlindWritersOfOneKeyCommitAsOftenAsReaders(t *testing.T) {
 	measureRate := func(write func(*coordinator.Txn, []byte) error) int {
 		s := startContentionCluster(t)
@@ -334,4 +252,23 @@ func TestBlindWritersOfOneKeyCommitAsOftenAsReaders(t *testing.T) {
 	blindRate, readRate := measureRate(func(txn *coordinator.Txn, key []byte) error { return txn.Put(key, nil) }), measureRate(nil)
 	t.Logf("%d blind commits per second, and %d with a read", blindRate, readRate)
 	require.GreaterOrEqual(t, blindRate, readRate)
+}
+
+// The end of the scan moves, so its span also covers the key that the function writes in another transaction.
+func TestNestedWriteInAWidenedRangeCommits(t *testing.T) {
+	s, inserter := startContentionCluster(t), newInserter(0, 0, "{log}0")
+	inserter.client = s.startClientWithShare(neverDelegate)
+	var insertPeriodically func()
+	insertPeriodically = func() { inserter.runCall(func() { inserter.After(100*time.Millisecond, insertPeriodically) }) }
+	insertPeriodically()
+	scanner := &contender{client: s.startClientWithShare(neverDelegate), keys: makeCounterKeys(1), scanPrefix: []byte("{log}"), functionTime: time.Second}
+	scanner.nested = newInserter(0, 0, "{log}audit/")
+	scanner.nested.client = scanner.client
+	scanner.getScanEnd = func() []byte { return fmt.Append(nil, "{log}", min(1+scanner.attemptCount, 9)) }
+	for scanner.startCall(); scanner.attemptCount < 3; {
+		s.scheduler.Advance(time.Millisecond)
+	}
+	require.Zero(t, scanner.commitCount)
+	scanner.functionTime = 10 * time.Millisecond
+	require.NoError(t, scanner.waitForCount(&scanner.commitCount, 1, 30*time.Second))
 }

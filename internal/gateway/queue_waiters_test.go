@@ -6,20 +6,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/wire"
 )
 
-func TestTurnWaitersHoldAPartOfTheCallBudget(t *testing.T) {
+func TestQueueWaitersHoldAPartOfTheCallBudget(t *testing.T) {
 	gate := newCallGate(newBudgets(256 << 20)) // It has 1,024 calls.
 	var permits []*gatePermit
 	admitUntilRefusal := func(keys ...string) (admittedCount int) {
-		var queues []coordinator.RetryQueue
+		var spans []*wire.Span
 		for _, key := range keys {
-			queues = append(queues, coordinator.RetryQueue{Key: []byte(key)})
+			spans = append(spans, &wire.Span{Key: []byte(key)})
 		}
 		for ; ; admittedCount++ {
 			permit := gate.newPermit(new(unlockedCluster), 1, nil)
 			permits = append(permits, permit)
-			if err := permit.admitTurnWait(queues); err != nil {
+			if err := permit.admitQueueWait(spans); err != nil {
 				require.ErrorIs(t, err, coordinator.ErrOverloaded)
 				return admittedCount
 			}
@@ -34,11 +35,11 @@ func TestTurnWaitersHoldAPartOfTheCallBudget(t *testing.T) {
 			otherCount += admitUntilRefusal(string(key))
 		}
 		require.Equal(t, 64, otherCount, "all keys together hold at most 768 calls")
-		require.NoError(t, gate.newPermit(new(unlockedCluster), 1, nil).admitTurnWait(nil), "a call without a queue")
+		require.NoError(t, gate.newPermit(new(unlockedCluster), 1, nil).admitQueueWait(nil), "a call without a queue")
 
 		for _, permit := range permits {
 			permit.release()
 		}
-		require.Empty(t, gate.turnWaiters.countByKey)
+		require.Empty(t, gate.queueWaiters.countByKey)
 	}
 }

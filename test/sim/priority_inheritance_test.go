@@ -9,11 +9,12 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
-// A writer locks a key outside the range and waits for the turn. The holder then waits for that lock, directly
+// A writer locks a key outside the range and waits for its holder. The holder then waits for that lock, directly
 // or through the lock of a second writer.
-func TestRangeTurnAdmitsAWriterThatBlocksItsHolder(t *testing.T) {
+func TestWriterThatBlocksAHolderInheritsItsPriority(t *testing.T) {
 	const ms = time.Millisecond
 	indexKey, recordKey, otherKey := []byte("{log}entry"), []byte("{a}record"), []byte("{d}record")
 	for name, test := range map[string]struct {
@@ -54,15 +55,15 @@ func TestRangeTurnAdmitsAWriterThatBlocksItsHolder(t *testing.T) {
 				}
 				writers = append(writers, writer)
 			}
-			ranges := []coordinator.KeyRange{{Start: []byte("{log}"), End: keyspace.PrefixEnd([]byte("{log}"))}}
-			queues := []coordinator.RetryQueue{{Key: []byte("{log}")}}
-			holder := beginTxn(coordinator.Options{UsesRetry: true, Retry: coordinator.RetryState{Ticket: 1, Attempt: 10, Queues: queues, Ranges: ranges}})
+			scanned := &wire.KeyRange{Start: []byte("{log}"), End: keyspace.PrefixEnd([]byte("{log}"))}
+			spans := []*wire.Span{{Key: []byte("{log}")}, {Mode: wire.SpanMode_SPAN_MODE_READ, Range: scanned}}
+			holder := beginTxn(coordinator.Options{UsesRetry: true, Retry: coordinator.RetryState{Priority: 1, Attempt: 10, Spans: spans, Duration: time.Second}})
 			finishedCount := 0
 			for _, writer := range writers {
 				writer.Commit(func(error) { finishedCount++ })
 				s.scheduler.Advance(50 * ms)
 			}
-			require.Zero(t, finishedCount, "the turn must delay writers that do not block its holder")
+			require.Zero(t, finishedCount, "the range must delay writers that do not block its holder")
 
 			startedAt := s.scheduler.Now()
 			if test.isBlind {

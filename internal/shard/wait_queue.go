@@ -1,0 +1,297 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/waitqueue"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file connects the leader's requests to package waitqueue. See journal/wait-queue.md.
+
+// waitQueue is the leader's state of contended keys.
+type waitQueue struct {
+	waitqueue.Queue[request]
+	pauses waitqueue.PauseTable
+	// deferred holds the AcquireSpans requests that wait for a proposed prewrite or for the end of a pause.
+	deferred []request
+}
+
+func (s *Shard) checkSpans(spans []*wire.Span) *wire.Error {
+	if len(spans) == 0 || len(spans) > rpc.MaxSpanCount {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "spans has %d elements, expected 1 to %d", len(spans), rpc.MaxSpanCount)
+	}
+	for _, span := range spans {
+		if size := max(len(span.Key), len(span.Range.GetStart()), len(span.Range.GetEnd())); size > keyspace.MaxKeySize+1 {
+			return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "span bound has %d bytes, the limit is %d", size, keyspace.MaxKeySize+1)
+		}
+		if span.Range == nil {
+			if err := s.checkKeys(span.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// handleAcquireSpans creates the entry of r when it arrives, and answers once nothing is in its way.
+func (l *leader) handleAcquireSpans(r request, acquire *wire.AcquireSpansRequest) {
+	if !r.hasQueueEntry {
+		if r.hasQueueEntry = true; !l.addQueueEntry(r, acquire) {
+			return
+		}
+	}
+	if l.failIfWithdrawn(r) {
+		return
+	}
+	for _, span := range acquire.Spans {
+		if blocker := l.queue.FindBlocker(acquire.Priority, span); blocker != nil {
+			l.park(&blocker.Waiters, len(blocker.Waiters), r)
+			return
+		}
+	}
+	for _, span := range acquire.Spans {
+		if l.queue.pauses.IsPaused(span.Key, l.config.Loop.Now()) {
+			l.park(&l.queue.deferred, len(l.queue.deferred), r)
+			return
+		}
+		needsSnapshot := span.Mode == wire.SpanMode_SPAN_MODE_EXCLUSIVE || span.Mode == wire.SpanMode_SPAN_MODE_READ
+		if needsSnapshot && l.waitForAdmittedWrites(r, acquire, span) {
+			return
+		}
+	}
+	l.counters.Turns++
+	l.queue.MarkGranted(acquire.Priority)
+	r.Reply(new(wire.Response))
+}
+
+// addQueueEntry returns false if it has refused r.
+func (l *leader) addQueueEntry(r request, acquire *wire.AcquireSpansRequest) bool {
+	now := l.config.Loop.Now()
+	for _, span := range acquire.Spans {
+		if l.queue.pauses.RecordRetry(span.Key, acquire.Priority, now); l.queue.HasKey(span.Key) {
+			l.contention.record(span.Key, now)
+		}
+	}
+	replaced, err := l.queue.Add(acquire, now)
+	l.scheduleSweep()
+	l.wakeSuccessors(replaced)
+	l.wake(&l.queue.deferred) // RecordRetry may have ended a pause.
+	switch {
+	case errors.Is(err, waitqueue.ErrSuperseded):
+		r.Fail(rpc.Errorf(wire.ErrorCode_CONFLICT, "attempt %d with priority %d: %v", acquire.Attempt, acquire.Priority, err))
+	case err != nil:
+		l.refuseAsOverloaded(r, "waiters for a contended key")
+	}
+	return err == nil
+}
+
+// failIfWithdrawn answers r, and returns true, if it is an AcquireSpans whose entry is gone. After BLOCKED, a router would repeat it.
+func (l *leader) failIfWithdrawn(r request) bool {
+	acquire := r.Request.GetAcquireSpans()
+	if acquire == nil || l.queue.HasEntry(acquire.Priority, acquire.Attempt) {
+		return false
+	}
+	r.Fail(rpc.Errorf(wire.ErrorCode_CONFLICT, "attempt %d with priority %d has left the wait queue", acquire.Attempt, acquire.Priority))
+	return true
+}
+
+// waitForAdmittedWrites parks r, and returns true, if a write that the queue has admitted to span could still commit above a
+// snapshot that is taken now. An older holder cannot, since it keeps its entry until it has its commit timestamp.
+func (l *leader) waitForAdmittedWrites(r request, acquire *wire.AcquireSpansRequest, span *wire.Span) bool {
+	now, start, end := l.config.Loop.Now(), span.Range.GetStart(), span.Range.GetEnd()
+	isOlderHolder := func(prewrite *wire.PrewriteRequest) bool {
+		return prewrite.Priority != 0 && prewrite.Priority <= acquire.Priority
+	}
+	waitForLock := func(held *lock) bool {
+		deadline := held.txn.createdAt + time.Duration(acquire.MaxLockAgeMs)*time.Millisecond
+		if held.txn.release != nil || held.txn.isDeciding || isOlderHolder(&held.txn.prewrite.PrewriteRequest) || deadline <= now {
+			return false
+		}
+		r.deadline = min(r.deadline, deadline)
+		l.waitForLock(r, held)
+		return true
+	}
+	if span.Range == nil {
+		start, end = span.Key, keyspace.Successor(span.Key)
+		for held := l.locks.getLocks(span.Key); held != nil; held = held.next {
+			if waitForLock(held) {
+				return true
+			}
+		}
+	} else {
+		for held := range l.locks.iterateRange(start, end) {
+			if waitForLock(held) {
+				return true
+			}
+		}
+	}
+	isAdmitted := func(command *wire.ShardCommand) bool {
+		prewrite := command.Prewrite
+		return prewrite != nil && command.OnePhaseCommitTs == 0 && !isOlderHolder(prewrite) && hasMutationInRange(prewrite.Mutations, start, end)
+	}
+	mustWait := slices.ContainsFunc(l.proposals.entries, func(entry *proposal) bool { return slices.ContainsFunc(entry.commands, isAdmitted) })
+	if mustWait {
+		l.park(&l.queue.deferred, len(l.queue.deferred), r)
+	}
+	return mustWait
+}
+
+func (l *leader) handleReleaseSpans(r request, release *wire.ReleaseSpansRequest) {
+	l.wakeSuccessors(l.queue.Remove(release.Priority, release.Attempt, l.config.Loop.Now()))
+	r.Reply(new(wire.Response))
+}
+
+// wakeSuccessors dispatches the waiters of removed, which may be nil. Its writes go first, because a younger
+// entry must see them as admitted.
+func (l *leader) wakeSuccessors(removed *waitqueue.Entry[request]) {
+	if removed != nil {
+		slices.SortStableFunc(removed.Waiters, func(a, b request) int {
+			return cmp.Compare(a.Request.GetAcquireSpans().GetPriority(), b.Request.GetAcquireSpans().GetPriority())
+		})
+		l.wake(&removed.Waiters)
+	}
+}
+
+// yieldToQueue parks or refuses r, and returns true, if an older entry conflicts with a mutation of its prewrite.
+func (l *leader) yieldToQueue(r request, prewrite *wire.PrewriteRequest) bool {
+	now := l.config.Loop.Now()
+	if l.queue.Len() == 0 && l.queue.pauses.IsEmpty(now) {
+		return false
+	}
+	priority := l.queue.GetPriority(prewrite.StartTs, prewrite.Priority)
+	for _, mutation := range prewrite.Mutations {
+		span := wire.Span{Key: mutation.Key}
+		if mutation.Operation == wire.Operation_ADD {
+			span.Mode = wire.SpanMode_SPAN_MODE_ADD
+		}
+		blocker, isPaused := l.queue.FindBlocker(priority, &span), prewrite.Priority == 0 && l.queue.pauses.IsPaused(mutation.Key, now)
+		if isPaused {
+			blocker = l.queue.FindHolder(priority, &span)
+		}
+		// A retry waits without locks. A sender that may have none is refused only if its snapshot is about to become stale.
+		switch needsUnchanged := mutation.Operation != wire.Operation_ADD && !mutation.Blind; {
+		case blocker == nil && (!isPaused || !prewrite.FailFast):
+			continue
+		case prewrite.FailFast, prewrite.Priority != 0, needsUnchanged && l.queue.HasKey(mutation.Key):
+			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has older transactions in its wait queue"))
+		default:
+			l.park(&blocker.Waiters, len(blocker.Waiters), r)
+		}
+		return true
+	}
+	return false
+}
+
+// A contended key commits one transaction at a time, so the time from one holder's read to the next one's bounds its
+// throughput. The next three methods shorten that time.
+
+// expediteCommand follows the proposal of command, which belongs to the transaction of prewrite. A holder's command does not
+// wait for the entry in flight. A one-phase commit has its timestamp, so the next holder takes its own during the replication.
+func (l *leader) expediteCommand(prewrite *wire.PrewriteRequest, command *wire.ShardCommand) {
+	if prewrite.Priority == 0 {
+		return
+	}
+	l.config.Replica.RequestUrgentProposal()
+	if command.OnePhaseCommitTs != 0 {
+		l.wakeSuccessors(l.queue.Remove(prewrite.Priority, math.MaxUint32, l.config.Loop.Now()))
+	}
+}
+
+// fixEarlyReadTS makes the early read of a holder one at ts, so that it waits for the one-phase commit of its predecessor
+// instead of being declined. A lock may commit above ts although it is already acknowledged, so it is still declined.
+// It returns the body of r.
+func (l *leader) fixEarlyReadTS(r *request, ts keyspace.Timestamp) *wire.ReadRequest {
+	if read := r.Request.GetRead(); read.Ts != 0 || ts == 0 || slices.ContainsFunc(read.Keys, l.hasUndecidedLock) {
+		return read
+	}
+	r.Request = r.Request.CloneVT() // A sender in this process may repeat the original at another leader.
+	read := r.Request.GetRead()
+	read.Ts, read.SinceTs = ts, ts
+	return read
+}
+
+// recordCommitInQueue sends the outcome of a holder's primary record to the secondaries, where the next holder waits. The
+// coordinator's own Finalize follows one hop later.
+func (l *leader) recordCommitInQueue(prewrite *wire.PrewriteRequest, commitTS keyspace.Timestamp) {
+	switch now := l.config.Loop.Now(); {
+	case prewrite.Priority != 0 && len(prewrite.Participants) > 1 && l.holdsKey(prewrite.Primary):
+		finalize := &wire.FinalizeRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, State: wire.TxnState_COMMITTED, CommitTs: commitTS}
+		finalize.DecisionProof = l.config.Signer.SignDecision(describeFinalize(finalize, prewrite.Participants))
+		l.sendToOtherShards(prewrite.Participants, &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}})
+	case prewrite.Priority == 0 && !prewrite.FailFast && !l.queue.pauses.IsEmpty(now):
+		for _, mutation := range prewrite.Mutations {
+			l.queue.pauses.RecordCommit(mutation.Key, now)
+		}
+	}
+}
+
+func (l *leader) sendToOtherShards(shards []keyspace.GroupID, request *wire.Request) {
+	for _, shard := range shards {
+		if shard != l.config.Group {
+			request.Group = shard
+			l.config.Caller.Send(request)
+		}
+	}
+}
+
+func (l *leader) handleReportConflict(r request, report *wire.ReportConflictRequest) {
+	for _, key := range report.Keys[:min(len(report.Keys), rpc.MaxSpanCount)] {
+		if len(key) > 0 {
+			l.queue.pauses.RecordConflict(key, report.StartTs, l.config.Loop.Now())
+		}
+	}
+	r.Reply(new(wire.Response))
+}
+
+// lendPriority gives holder the oldest priority among the waiters for its locks. Its prewrite on another shard could
+// otherwise wait for the entry of that waiter. Each sweep repeats the request, so it may be lost. A first attempt
+// lends nothing, or an old snapshot would let any number of writes pass the queue.
+func (l *leader) lendPriority(holder *preparedTxn) {
+	own := cmp.Or(holder.prewrite.Priority, holder.prewrite.StartTs)
+	oldest := own
+	for index := range holder.waiters {
+		waiter := holder.waiters[index].Request
+		priority := cmp.Or(waiter.GetAcquireSpans().GetPriority(), waiter.GetRead().GetPriority(), waiter.GetScan().GetPriority(), waiter.GetValidate().GetPriority())
+		if prewrite := waiter.GetPrewrite(); prewrite != nil && l.queue.GetPriority(prewrite.StartTs, prewrite.Priority) != prewrite.StartTs {
+			priority = l.queue.GetPriority(prewrite.StartTs, prewrite.Priority)
+		}
+		oldest = min(oldest, cmp.Or(priority, own))
+	}
+	if oldest < own {
+		body := &wire.InheritPriorityRequest{StartTs: holder.prewrite.StartTs, Priority: oldest}
+		l.sendToOtherShards(holder.prewrite.Participants, &wire.Request{Body: &wire.Request_InheritPriority{InheritPriority: body}})
+	}
+}
+
+func (l *leader) handleInheritPriority(r request, inherit *wire.InheritPriorityRequest) {
+	// Without a waiter, no sweep would remove the priority, and no request needs it.
+	if l.waiterCount > 0 && l.queue.InheritPriority(inherit.StartTs, inherit.Priority, l.config.Loop.Now()) {
+		mayBeHeir := func(waiter request) bool {
+			return waiter.isDropped() || waiter.Request.GetPrewrite().GetStartTs() == inherit.StartTs
+		}
+		for _, entry := range slices.Collect(l.queue.IterateEntries) {
+			if slices.ContainsFunc(entry.Waiters, mayBeHeir) {
+				l.wake(&entry.Waiters)
+			}
+		}
+	}
+	r.Reply(new(wire.Response))
+}
+
+func (l *leader) sweepQueue() {
+	for _, expired := range l.queue.RemoveExpired(l.config.Loop.Now()) {
+		l.wakeSuccessors(expired)
+	}
+	l.wake(&l.queue.deferred)
+	l.expireWaiters(&l.queue.deferred)
+	for entry := range l.queue.IterateEntries {
+		l.expireWaiters(&entry.Waiters)
+	}
+}
