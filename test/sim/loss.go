@@ -34,6 +34,7 @@ func (s *simulation) crashForLoss(m *machine) bool {
 		s.coverage["loss of state after the removal of a lost machine"]++
 	}
 	s.damaged, s.isRepaired = m, false
+	m.mayBeRetired = s.recoverCommand != nil // Its next disk may be from an earlier generation.
 	return true
 }
 
@@ -172,6 +173,9 @@ func (s *simulation) advanceUntil(condition func() bool) bool {
 func (s *simulation) detectRepair() bool {
 	if s.damaged == nil || s.isRepaired {
 		return true
+	}
+	if s.recoverCommand.isRunning() {
+		return false
 	}
 	m, clusterMap := s.damaged, s.findCurrentMap()
 	isRemoved := s.findNode(m).GetState() == wire.NodeState_REMOVED

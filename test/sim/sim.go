@@ -96,6 +96,7 @@ type simulation struct {
 	elementCount      uint64
 	isWorkloadStopped bool
 	isDraining        bool
+	recoverCommand    *recoverCommand // The latest, or nil.
 	// damaged is the last machine that was lost for good or got an empty or old disk, or nil.
 	damaged    *machine
 	isRepaired bool // The loss of damaged no longer counts against any group.
@@ -141,7 +142,10 @@ func (s *simulation) run() error {
 	}
 	s.injectFaults()
 	s.isWorkloadStopped = true
-	err := s.checkRecovery()
+	err := s.finishRecoverCommand()
+	if err == nil {
+		err = s.checkRecovery()
+	}
 	if err == nil {
 		err = s.waitForWakeups()
 	}
