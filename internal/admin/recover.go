@@ -17,6 +17,7 @@ func (c *Client) Recover(ctx context.Context, config generation.Config) (result 
 	}
 	waitForEndpoints() // One may be a node that only lost nodes know.
 	config.Loop, config.Router, config.Time = c.caller.Loop, c.caller.Router, time.Now()
+	config.GetVersionMismatch = c.caller.GetVersionMismatch
 	var run *generation.Run
 	done := make(chan struct{})
 	config.Loop.Post(func() {

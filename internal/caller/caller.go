@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
@@ -86,6 +87,11 @@ func (c *Caller) CallNode(ctx context.Context, address string, request *wire.Req
 		return nil, mismatch
 	}
 	return response, err
+}
+
+// GetVersionMismatch is that of transport.Pool.
+func (c *Caller) GetVersionMismatch(address string) *clusterversion.MismatchError {
+	return c.pool.GetVersionMismatch(address)
 }
 
 // awaitResult runs start on the loop of c, and returns what it passes to done.

@@ -85,6 +85,8 @@ func (r *Run) chooseSurvivors() error {
 		found := r.inspections[node.Id]
 		switch isLost := slices.Contains(lost, node); {
 		case node.State == wire.NodeState_REMOVED:
+		case r.config.GetVersionMismatch != nil && r.config.GetVersionMismatch(node.Address) != nil:
+			return fmt.Errorf("node %d at %s is not lost, but runs another version; restart it with the release that `primakv status` names", node.Id, node.Address)
 		case isLost && len(found.GetLogs()) > 0:
 			return fmt.Errorf("%w: node %d at %s runs and has data; omit it, or stop it first", ErrInvalidLostNodes, node.Id, node.Address)
 		case isLost:

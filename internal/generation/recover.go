@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/router"
@@ -55,6 +56,9 @@ func (e *DataLossError) Error() string {
 
 // Config describes one run.
 type Config struct {
+	// GetVersionMismatch is that of transport.Pool. It may be nil.
+	GetVersionMismatch func(address string) *clusterversion.MismatchError
+
 	Loop eventloop.Loop
 	// Router must have a cluster map and the rights of an administrator.
 	Router *router.Router

@@ -107,6 +107,8 @@ func (x *Request) CheckLoggedBody() error {
 		body = b.Settlement
 	case *Request_SetRestoreState:
 		body = b.SetRestoreState
+	case *Request_Admin:
+		body = b.Admin.GetUpdateRecovery()
 	default:
 		return nil
 	}

@@ -125,6 +125,7 @@ func TestStatusNeverCallsANodeOfAnotherVersionDown(t *testing.T) {
 		for _, output := range []string{text, cli.run("status", "--json").stdout} {
 			require.NotRegexp(t, `\bdown\b|not reporting|primakv recover|node remove`, output)
 		}
+		cli.requireFailure(exitFailure, "is not lost, but runs another version", "recover", "--lost", endpoints[2], "--dry-run")
 	}
 }
 
