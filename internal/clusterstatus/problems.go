@@ -134,6 +134,9 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 	if group.LeaderNodeId != 0 {
 		return diagnosis{}
 	}
+	if names := d.nameNodes(listIncompatibleMembers(d.status, group)); names != "" {
+		return diagnosis{fmt.Sprintf("no leader; the replicas on %s run another version", names), d.adviseRelease(names)}
+	}
 	var downIDs, recoveringIDs, emptyIDs, survivorIDs []uint32
 	for _, nodeID := range d.listElectors(group) {
 		if !d.isLive[nodeID] {
@@ -209,11 +212,18 @@ func (d diagnoser) adviseRecovery() string {
 			downIDs = append(downIDs, node.Id)
 		}
 	}
+	if names := nameMatchingNodes(d.status, func(node *wire.NodeStatus) bool { return node.Version.GetIsIncompatible() }); names != "" {
+		return "first " + d.adviseRelease(names)
+	}
 	command := "primakv recover"
 	if len(downIDs) > 0 {
 		command += " --lost " + strings.ReplaceAll(d.nameNodes(downIDs), " ", "")
 	}
 	return fmt.Sprintf("run `%s`, which refuses a possible loss of data", command)
+}
+
+func (d diagnoser) adviseRelease(nodeNames string) string {
+	return fmt.Sprintf("restart %s with a release that supports version %d", nodeNames, d.status.Upgrade.ClusterVersion)
 }
 
 // diagnoseReplicas skips the replicas that are damaged or on nodes that are down, which other problems cover.

@@ -121,7 +121,7 @@ func TestStatusNeverCallsANodeOfAnotherVersionDown(t *testing.T) {
 		})
 		text := cli.run("status", "--all").stdout
 		require.Contains(t, text, endpoints[index]+" runs, but supports only version 3, and the cluster has version 4")
-		require.Regexp(t, endpoints[index]+` +- +incompatible +\d+ +0 +3 `, text)
+		require.Regexp(t, endpoints[index]+` +- +incompatible .* 3 +-\n`, text)
 		for _, output := range []string{text, cli.run("status", "--json").stdout} {
 			require.NotRegexp(t, `\bdown\b|not reporting|primakv recover|node remove`, output)
 		}
