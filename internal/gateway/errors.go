@@ -72,6 +72,7 @@ var errorCodes = []struct {
 	{coordinator.ErrClosed, connect.CodeUnavailable},
 	{context.DeadlineExceeded, connect.CodeUnavailable},
 	{context.Canceled, connect.CodeUnavailable},
+	{coordinator.ErrTxnAborted, connect.CodeAborted},
 }
 
 // convertError keeps only the message of err, since Connect would replace the code of an error that

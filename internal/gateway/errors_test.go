@@ -17,3 +17,7 @@ func TestOutcomeLostByARecoveryHasAFinalCode(t *testing.T) {
 		require.NotContains(t, converted.Message(), "send the same request again")
 	}
 }
+
+func TestReadFromBeforeARecoveryIsAborted(t *testing.T) {
+	require.Equal(t, connect.CodeAborted, convertError(coordinator.ErrTxnAborted).Code())
+}
