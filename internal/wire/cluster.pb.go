@@ -3025,7 +3025,7 @@ func (*RecoveryRequest_Withdraw) isRecoveryRequest_Step() {}
 
 func (*RecoveryRequest_Start) isRecoveryRequest_Step() {}
 
-// NodeInspection is empty if the node is not initialized.
+// NodeInspection has only report.process_id if the node is not initialized.
 type NodeInspection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        *NodeReport            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`

@@ -157,6 +157,13 @@ func TestRecoverReportsPartialTransactions(t *testing.T) {
 	const txnCount = 100
 	c := startCluster(t, 5, 10)
 	client := c.openClient()
+	snapshot, err := client.Begin(t.Context()) // Its pin keeps the records that the audit compares, however slow the writes are.
+	requireNoError(t, err)
+	if _, err := snapshot.Get(t.Context(), []byte("absent")); !errors.Is(err, primakv.ErrNotFound) {
+		t.Fatalf("Get returned %v, expected ErrNotFound", err)
+	}
+	t.Logf("transaction %v holds a snapshot", snapshot.ID())
+	defer func() { _ = snapshot.Rollback(t.Context()) }()
 	c.members[2].stop(syscall.SIGTERM)
 	for index := range txnCount {
 		requireNoError(t, client.Update(t.Context(), func(txn *primakv.Txn) error {

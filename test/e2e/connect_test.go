@@ -15,7 +15,7 @@ func TestUnreachableCluster(t *testing.T) {
 			var processes []*process
 			for _, commandLine := range []string{
 				"get key", "put key value", "scan", "locks", "status", "node drain 1",
-				"recover --node " + address, "init --nodes 1 --shards 1 --timeout 3s",
+				"recover", "init --nodes 1 --shards 1 --timeout 3s",
 			} {
 				processes = append(processes, newCLI(t).withEndpoints(address).start(strings.Fields(commandLine)...))
 			}
@@ -34,7 +34,7 @@ func TestShortTimeoutNamesTheCause(t *testing.T) {
 	for _, endpoints := range [][]string{{refused}, {refused, occupyAddress(t)}} {
 		var processes []*process
 		for _, commandLine := range []string{
-			"get key", "put key value", "scan", "locks", "status", "node drain 1", "recover --node " + refused,
+			"get key", "put key value", "scan", "locks", "status", "node drain 1", "recover",
 			"init --nodes 1 --shards 1", "backup " + filepath.Join(t.TempDir(), "backup.pkv"),
 		} {
 			processes = append(processes, newCLI(t).withEndpoints(endpoints...).start(strings.Fields(commandLine+" --timeout 900ms")...))
