@@ -54,6 +54,7 @@ type testNode struct {
 	engine     *engine.Memory
 	process    *testProcess // nil while the node is down.
 	marker     recovery.Marker
+	diskSpace  *wire.DiskSpace
 	isIsolated bool
 	isSyncHung bool
 	syncDelay  time.Duration
@@ -186,6 +187,7 @@ func (c *testCluster) start(ids ...uint32) {
 		p.host, err = Open(Config{
 			NodeID: id, Loops: []eventloop.Loop{p, p}, Log: node.log, Engine: node.engine, Sender: p, Marker: node.marker, Timing: c.timing,
 			Continuity:      continuity.NewMonitor(p, slog.New(slog.DiscardHandler)),
+			GetDiskSpace:    func() *wire.DiskSpace { return node.diskSpace },
 			GetRecordFormat: func(keyspace.GroupID) RecordFormat { return listFormat{} },
 			OpenStateMachine: func(group keyspace.GroupID, _ eventloop.Loop, space engine.Space, replica Replica) StateMachine {
 				return openListMachine(c, group, space, replica)

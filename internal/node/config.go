@@ -38,6 +38,8 @@ type Config struct {
 	Logger           *slog.Logger
 	// Continuity is that of multiraft.Config.
 	Continuity *continuity.Monitor
+	// GetDiskSpace returns the immutable latest measurement of the disk, on any goroutine. Nil selects a disk without a limit.
+	GetDiskSpace func() *wire.DiskSpace
 	// OpenMarker returns the restart marker of the node, with groupCount slots, or nil. It is called at most once,
 	// outside the loops, and may be nil itself.
 	OpenMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker

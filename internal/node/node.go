@@ -116,7 +116,11 @@ func newNode(config Config) *Node {
 		config.OnFailure = func(err error) { panic(err) }
 	}
 	config.Upgrade.Versions = cmp.Or(config.Upgrade.Versions, clusterversion.Supported)
+	if config.GetDiskSpace == nil {
+		config.GetDiskSpace = func() *wire.DiskSpace { return nil }
+	}
 	n := &Node{config: config, settings: config.getSettings(), budget: mvcc.NewBudget(config.VersionMemoryLimit)}
+	n.budget.GetDiskSpace = config.GetDiskSpace
 	for index, loop := range config.Loops {
 		n.workers = append(n.workers, &worker{
 			loop:   loop,
@@ -154,7 +158,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
-		GetRecordFormat: getRecordFormat, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
+		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,

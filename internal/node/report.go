@@ -65,6 +65,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		report.Health, report.ProcessId = host.GetHealth(), n.getProcessID()
 		report.Generation, report.IsFrozen = n.ClusterMap().Generation, len(n.identity.record.Promises) > 0
 		report.Version = n.describeVersion()
+		report.Disk = n.config.GetDiskSpace()
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
 		for _, reports := range shardReports {
 			maps.Copy(reportsByGroup, reports)

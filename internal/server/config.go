@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"unicode"
 	"unicode/utf8"
 )
@@ -43,11 +45,14 @@ type Config struct {
 	Insecure bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// FileSystem holds the store. It defaults to vfs.Default, which a test may wrap.
+	FileSystem vfs.FS
 }
 
 // complete applies the defaults and checks the settings that need no I/O.
 func (c *Config) complete() error {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, GetDefaultMemoryLimit())
+	c.FileSystem = cmp.Or(c.FileSystem, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Zone, c.ClusterID = trimName(c.Zone), trimName(c.ClusterID)
 	switch {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/durable"
+	"github.com/primakv/primakv/internal/wal"
 )
 
 const (
@@ -78,6 +79,10 @@ func (d *dataDirectory) open(path string) error {
 
 // upgradeFormat converts no data. The new version in FORMAT keeps earlier builds out.
 func (d *dataDirectory) upgradeFormat(version int) error {
+	// A release without a ballast may have filled the disk.
+	if err := wal.RemoveSpareFile(filepath.Join(d.path, storeDirectoryName, logDirectoryName)); err != nil {
+		return err
+	}
 	if version == 1 {
 		if err := durable.WriteFile(vfs.Default, d.getPath(unknownPeersFileName), nil); err != nil {
 			return err

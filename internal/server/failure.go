@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/primakv/primakv/internal/volume"
 )
 
 // reportFailure stops the server. Only the first failure counts, since it may cause the others.
@@ -57,7 +59,7 @@ func (s *Server) explainFailure() error {
 // explainDiskError adds what an operator should do if the disk has caused err, and otherwise returns nil.
 func (s *Server) explainDiskError(err error) error {
 	switch {
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case volume.IsOutOfSpace(err):
 		return fmt.Errorf("node stopped because the disk of %s is full; free some space and start it again: %w", s.directory.path, err)
 	case errors.Is(err, syscall.EIO):
 		return fmt.Errorf("node stopped because the disk of %s has failed; repair it and start the node again, or, if the cluster has other nodes, "+

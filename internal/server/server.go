@@ -21,6 +21,7 @@ import (
 	"github.com/primakv/primakv/internal/node"
 	"github.com/primakv/primakv/internal/security"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/volume"
 )
 
 // leadershipTransferTimeout bounds the wait in Close for other nodes to take over.
@@ -31,6 +32,7 @@ type Server struct {
 	config    Config
 	address   string
 	directory *dataDirectory
+	volume    *volume.Volume
 	network   *network
 	store     *store
 	loops     []*eventloop.Runner
@@ -73,9 +75,14 @@ func Start(config Config) (*Server, error) {
 		halted:         make(chan struct{}),
 		done:           make(chan struct{}),
 	}
+	if s.volume, err = volume.Open(config.FileSystem, directory.path, config.Logger); err != nil {
+		return nil, errors.Join(err, listener.Close(), directory.lock.Close())
+	}
 	if err := s.start(listener); err != nil {
+		s.volume.Close()
 		return nil, err
 	}
+	s.volume.MarkStarted()
 	config.Logger.Info("node started", "address", address, "data_directory", directory.path, "event_loops", len(s.loops))
 	go s.supervise()
 	return s, nil
@@ -140,7 +147,8 @@ func (s *Server) startNode() error {
 		Sender:              s.network.pool,
 		MemoryLimit:         memory.node,
 		VersionMemoryLimit:  memory.versions,
-		ShardMemoryLimit:    memory.shards,
+		ShardMemoryLimit:    limitShardMemory(memory.shards, s.volume.GetSpace().TotalBytes),
+		GetDiskSpace:        s.volume.GetSpace,
 		Logger:              s.config.Logger,
 		OnFailure:           s.reportFailure,
 		Halt:                s.haltOnFailure,
@@ -185,12 +193,14 @@ func (s *Server) Close() error {
 
 func (s *Server) supervise() {
 	defer close(s.done)
+	defer s.volume.Close()
 	select {
 	case <-s.closeRequested:
 		s.transferLeaderships()
 	case <-s.failed:
 	}
 	s.network.close()
+	s.volume.StopWaiting()
 	var err error
 	if s.runUntilHalt(func() { err = s.stopNode() }) && !isClosed(s.halted) {
 		s.err = errors.Join(s.explainFailure(), err, s.directory.lock.Close())

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/durable"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/transport"
@@ -95,6 +96,9 @@ func (s *Server) openStoreAt(path string, mustExist bool) (*store, error) {
 		MustExist: mustExist,
 		OnFailure: s.haltOnFailure,
 		Observer:  transport.ProcessFlusher,
+
+		FileSystem:      s.volume.FileSystem(),
+		GetSegmentLimit: func() int64 { return diskspace.GetSegmentLimit(s.volume.GetSpace()) },
 	})
 	if err != nil {
 		return nil, err
@@ -103,6 +107,7 @@ func (s *Server) openStoreAt(path string, mustExist bool) (*store, error) {
 		Directory:   filepath.Join(path, engineDirectoryName),
 		MustExist:   mustExist,
 		MemoryLimit: splitMemory(s.config.MemoryLimit).engine,
+		Volume:      s.volume,
 		Logger:      s.config.Logger,
 		OnFailure:   s.haltOnFailure,
 	})

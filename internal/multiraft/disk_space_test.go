@@ -1,0 +1,61 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/wire"
+)
+
+const (
+	testReserveBytes   = 100 << 20
+	ampleFreeBytes     = 10 * testReserveBytes
+	exhaustedFreeBytes = 4 << 20 // Not even a snapshot of one byte fits.
+)
+
+// setFreeSpace takes the free bytes of the nodes in the order of their IDs.
+func (c *testCluster) setFreeSpace(freeBytes ...int64) {
+	for index, free := range freeBytes {
+		c.nodes[index].diskSpace = &wire.DiskSpace{FreeBytes: free, ReserveBytes: testReserveBytes}
+	}
+	c.Advance(time.Second)
+}
+
+func TestLeaderKnowsTheFullDiskOfALiveFollower(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes, threeNodes)
+	leader := c.getReplica(1, 1)
+	c.setFreeSpace(ampleFreeBytes, ampleFreeBytes, ampleFreeBytes)
+	require.Zero(t, leader.GetLimitingDisk())
+	c.setFreeSpace(ampleFreeBytes, ampleFreeBytes, testReserveBytes/2)
+	require.EqualValues(t, 3, leader.GetLimitingDisk().NodeID)
+	require.Equal(t, 2, leader.GetLimitingDisk().ReplicaCount)
+	require.EqualValues(t, testReserveBytes/16, c.getNode(3).process.host.getLogRetention())
+	c.crash(3)
+	c.Advance(3 * time.Second)
+	require.Zero(t, leader.GetLimitingDisk())
+}
+
+func TestExhaustedFollowerReceivesNothingUntilItHasSpace(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes, threeNodes)
+	c.waitUntilConverged()
+	c.setFreeSpace(ampleFreeBytes, ampleFreeBytes, exhaustedFreeBytes)
+	lastIndex := c.getReplica(3, 1).store.lastIndex()
+	c.write(1, 2000)
+	c.Advance(3 * time.Second)
+	require.Equal(t, lastIndex, c.getReplica(3, 1).store.lastIndex())
+	require.Greater(t, c.getReplica(1, 1).store.baseIndex, lastIndex, "only a snapshot can update the follower")
+	require.Zero(t, c.sentCounts[wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK])
+	c.setFreeSpace(ampleFreeBytes, ampleFreeBytes, testReserveBytes/2)
+	c.waitUntilConverged()
+	require.NotZero(t, c.sentCounts[wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK])
+}
+
+// The entries that advance the safe point must commit, or no space is ever freed.
+func TestExhaustedMajorityAcceptsEntries(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes, threeNodes)
+	c.setFreeSpace(ampleFreeBytes, exhaustedFreeBytes, exhaustedFreeBytes)
+	c.write(1, 10)
+	c.waitUntilConverged()
+}
