@@ -52,7 +52,7 @@ func (c *Client) Close() error {
 // commit makes it differ from that snapshot, a later read may fail with ErrConflict, and Update reruns fn
 // even if it wrote nothing or returned an error.
 //
-// A transaction waits for an overloaded shard, and a rerun for its turn on a contended key. If too little
+// A transaction waits for an overloaded shard, and a rerun for older ones on its contended keys. If too little
 // time would then remain until the deadline of ctx, Update fails with ErrOverloaded and does not
 // rerun fn.
 func (c *Client) Update(ctx context.Context, fn func(*Txn) error, options ...TxnOption) error {

@@ -57,6 +57,26 @@ func ExampleTxn_Add() {
 	// Output: 15
 }
 
+// A retry loop passes each failed attempt to the next one, which keeps its position on contended keys.
+func ExampleWithRetryOf() {
+	ctx := context.Background()
+	var txn *primakv.Txn
+	var err error
+	for range 10 {
+		if txn, err = client.Begin(ctx, primakv.WithRetryOf(txn)); err != nil {
+			log.Fatal(err)
+		}
+		if err = txn.Put([]byte("leader"), []byte("worker-1")); err != nil {
+			log.Fatal(err)
+		}
+		if err = txn.Commit(ctx); !errors.Is(err, primakv.ErrConflict) {
+			break
+		}
+	}
+	fmt.Println(err)
+	// Output: <nil>
+}
+
 // A worker claims the first job that no other worker is claiming. The tag {acme} keeps the queue on
 // one shard.
 func ExampleTxn_Scan() {

@@ -56,7 +56,7 @@ var sentinelByCode = map[wire.ErrorCode]error{
 	wire.ErrorCode_PERMISSION_DENIED:  errPermission,
 }
 
-// conflictError matches ErrConflict and holds the key whose retry queue the next attempt joins.
+// conflictError matches ErrConflict and holds the key whose wait queue the next attempt joins.
 type conflictError struct {
 	key    []byte
 	detail string

@@ -196,10 +196,7 @@ func (t *Txn) importReadSet(reads ReadSet) error {
 			return err
 		}
 		if !keyRange.isEmpty() {
-			scanned := &scannedRange{whole: keyRange.clone()}
-			// A limited scan ends at the successor of its last key, which stands in for the first.
-			scanned.firstKey = bytes.TrimSuffix(scanned.whole.End, []byte{0})
-			t.ranges = append(t.ranges, scanned)
+			t.ranges = append(t.ranges, &scannedRange{whole: keyRange.clone()})
 		}
 	}
 	return checkKeys(reads.Keys)

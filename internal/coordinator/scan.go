@@ -36,7 +36,6 @@ type scannedRange struct {
 	whole     KeyRange
 	isReverse bool
 	isQueued  bool   // See wire.ScanResponse.
-	firstKey  []byte // The first returned key, or nil if there was none.
 	lastKey   []byte // The last returned key, or nil if the scan reached the end of whole.
 	keyCount  int    // Of the returned keys.
 }
@@ -218,7 +217,7 @@ func (s *Scan) recordConsumed(lastKey []byte) {
 		return
 	}
 	if s.consumed == nil {
-		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse, isQueued: s.stored.isQueued, firstKey: lastKey}
+		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse, isQueued: s.stored.isQueued}
 		s.txn.ranges = append(s.txn.ranges, s.consumed)
 	}
 	if s.consumed.lastKey = lastKey; lastKey != nil {

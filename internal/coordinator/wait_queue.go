@@ -55,7 +55,7 @@ type txnQueueState struct {
 // getHoldTimeout bounds the time for which a stalled attempt, or a gateway caller that never ends it, delays others. It
 // also grows with the attempts, because a gateway's Duration may be the difference of two nodes' clocks.
 func (s RetryState) getHoldTimeout() time.Duration {
-	return minHoldTimeout*time.Duration(1+s.Attempt/4) + s.Duration*3/2
+	return minHoldTimeout*time.Duration(1+s.Attempt/4) + s.Duration*5/4
 }
 
 // groupSpans returns the spans of each shard.

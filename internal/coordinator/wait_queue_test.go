@@ -108,7 +108,7 @@ func TestSpansOfAReleasedTxnAreRenewedUntilTheirTimeout(t *testing.T) {
 	h.answer(emptyResponse, "acquirespans@1")
 	h.skipSent()
 	txn.Release()
-	h.advance(1500 * time.Millisecond)
+	h.advance(1250 * time.Millisecond)
 	h.loop.Advance(renewalInterval)
 	require.Equal(t, []uint64{7}, h.expectSent("heartbeat@1")[0].GetHeartbeat().Priorities)
 	h.advance(renewalInterval)

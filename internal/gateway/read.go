@@ -43,7 +43,7 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 	response := &api.ReadResponse{}
 	limit := resultLimit{size: min(int64(len(keys))*keyspace.MaxValueSize, maxReadSize), isEnforced: true}
 	addNeeds := func(needs *callNeeds) { needs.setSnapshotKeys(keys...) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, func(int) resultLimit { return limit }, addNeeds, func(txn *client.Txn) (err error) {
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, keys, func(int) resultLimit { return limit }, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 		return err
 	})
@@ -105,7 +105,7 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	// The end of the page is unknown in advance, so the gate checks only a lock that has blocked an attempt.
 	addNeeds := func(needs *callNeeds) { needs.addRange(keyRange, false) }
 	getLimit := func(shardCount int) resultLimit { return getScanResultLimit(keyRange, shardCount) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, getLimit, addNeeds, func(txn *client.Txn) (err error) {
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, nil, getLimit, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
 		return err
 	})
@@ -188,7 +188,8 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 
 // readSnapshot calls read with the transaction txnText, or with a new one if that is empty, and
 // again if its result had no memory. It returns the transaction's ID and the token for what was read.
-func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func(shardCount int) resultLimit,
+// keys are those of a Read, or nil.
+func (s service) readSnapshot(ctx context.Context, txnText string, keys [][]byte, getLimit func(shardCount int) resultLimit,
 	addNeeds func(*callNeeds), read func(*client.Txn) error,
 ) (string, []byte, error) {
 	isFirstRead := txnText == ""
@@ -210,6 +211,7 @@ func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func
 		}
 	})
 	defer permit.release()
+	register := startRegistration(ctx, cluster, handle, keys)
 	err = getAdmission(ctx).runRead(ctx, permit, getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
 		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{Retry: handle.retry}); err != nil {
 			return err
@@ -231,7 +233,7 @@ func (s service) readSnapshot(ctx context.Context, txnText string, getLimit func
 	switch {
 	case err != nil, coversNothing(handle.id, token):
 	case !isFirstRead:
-		err = permit.runWithShardChecks(ctx, func(ctx context.Context) error { return registerRead(ctx, cluster, handle.id, token) })
+		err = permit.runWithShardChecks(ctx, func(ctx context.Context) error { return register(ctx, token) })
 	default:
 		handle.id.Primary = addFirstRead(handle.id.Primary, token)
 		txnText = handle.String()

@@ -43,6 +43,33 @@ func coversNothing(id coordinator.TxnID, token []byte) bool {
 	return len(token) == len(empty)
 }
 
+// startRegistration returns registerRead for a call that reads keys. A holder delays its whole wait queue, so if all of keys are
+// among its spans, their registration begins now, in parallel with the read. If the read fails, the commit validates them in vain.
+func startRegistration(ctx context.Context, cluster *client.Client, handle txnHandle, keys [][]byte) func(context.Context, []byte) error {
+	var expectedToken []byte
+	var result chan error
+	isNotHeld := func(key []byte) bool {
+		return !slices.ContainsFunc(handle.retry.Spans, func(span *wire.Span) bool { return span.Range == nil && bytes.Equal(span.Key, key) })
+	}
+	if len(keys) > 0 && !slices.ContainsFunc(keys, isNotHeld) {
+		reads := coordinator.ReadSet{Keys: slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)}
+		token, _ := encodeReadToken(cluster.ClusterTag(), handle.id.StartTS, reads) // The generated encoder never fails.
+		expectedToken, result = token, make(chan error, 1)
+		go func(id coordinator.TxnID, result chan<- error) { result <- registerRead(ctx, cluster, id, token) }(handle.id, result)
+	}
+	return func(ctx context.Context, token []byte) error {
+		if !bytes.Equal(token, expectedToken) {
+			return registerRead(ctx, cluster, handle.id, token)
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 // registerRead must succeed before the caller gets the result that token covers.
 func registerRead(ctx context.Context, cluster *client.Client, id coordinator.TxnID, token []byte) error {
 	registered := &wire.ReadToken{Hash: xxh3.Hash(token)}

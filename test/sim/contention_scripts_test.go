@@ -168,7 +168,7 @@ func (s *simulation) startStalledAttempts(meanInterval, functionTime time.Durati
 	client := s.startClientWithShare(neverDelegate)
 	var startStall func()
 	startStall = func() {
-		stalled := &contender{client: client, keys: makeCounterKeys(1), functionTime: functionTime, ownRetryDelay: 10 * time.Millisecond}
+		stalled := &contender{client: client, keys: hotKeys, functionTime: functionTime, ownRetryDelay: 10 * time.Millisecond}
 		stalled.startCall()
 		stalled.isStopped = true
 		client.After(drawDuration(client.Rand(), 2*meanInterval), startStall)

@@ -58,12 +58,8 @@ type contenderCall struct {
 	onEnd   func() // Starts what follows the call.
 }
 
-func makeCounterKeys(count int) (keys [][]byte) {
-	for index := range count {
-		keys = append(keys, fmt.Append(nil, "hot/", index))
-	}
-	return keys
-}
+// hotKeys is immutable.
+var hotKeys = [][]byte{[]byte("hot/0")}
 
 func (c *contender) startWorkers(workerCount int) *contender {
 	for range workerCount {
@@ -221,7 +217,7 @@ func TestContendedKeyKeepsCommittingWhileCallsTimeOut(t *testing.T) {
 		for _, timeout := range []time.Duration{100 * time.Millisecond, time.Second} {
 			t.Run(fmt.Sprint(name, "/", timeout), func(t *testing.T) {
 				t.Parallel()
-				s, keys := startContentionCluster(t), makeCounterKeys(1)
+				s, keys := startContentionCluster(t), hotKeys
 				few := (&contender{client: s.startClientWithShare(nodeCount), keys: keys}).startWorkers(4)
 				capacity := few.measureRate()
 				few.isStopped = true
@@ -245,7 +241,7 @@ func TestContendedKeyKeepsCommittingWhileCallsTimeOut(t *testing.T) {
 func TestBlindWritersOfOneKeyCommitAsOftenAsReaders(t *testing.T) {
 	measureRate := func(write func(*coordinator.Txn, []byte) error) int {
 		s := startContentionCluster(t)
-		workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: makeCounterKeys(1), write: write}).startWorkers(200)
+		workers := (&contender{client: s.startClientWithShare(neverDelegate), keys: hotKeys, write: write}).startWorkers(200)
 		s.scheduler.Advance(time.Second)
 		return workers.measureRate()
 	}
@@ -261,7 +257,7 @@ func TestNestedWriteInAWidenedRangeCommits(t *testing.T) {
 	var insertPeriodically func()
 	insertPeriodically = func() { inserter.runCall(func() { inserter.After(100*time.Millisecond, insertPeriodically) }) }
 	insertPeriodically()
-	scanner := &contender{client: s.startClientWithShare(neverDelegate), keys: makeCounterKeys(1), scanPrefix: []byte("{log}"), functionTime: time.Second}
+	scanner := &contender{client: s.startClientWithShare(neverDelegate), keys: hotKeys, scanPrefix: []byte("{log}"), functionTime: time.Second}
 	scanner.nested = newInserter(0, 0, "{log}audit/")
 	scanner.nested.client = scanner.client
 	scanner.getScanEnd = func() []byte { return fmt.Append(nil, "{log}", min(1+scanner.attemptCount, 9)) }

@@ -2,6 +2,7 @@ package waitqueue
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,9 +14,10 @@ import (
 )
 
 const (
-	// slotsPerPause is the number of consecutive intervals of rpc.QueuePauseDuration of which a random one is a pause. A fixed
-	// one could always miss a loop with a fixed delay.
-	slotsPerPause = 8
+	// The time before a pause is random, because a fixed one could always miss a loop with a fixed delay. Its minimum leaves
+	// time for RecordRetry, and its mean leaves the queue five sixths of a key's time.
+	minPauseDelay = rpc.QueuePauseDuration
+	maxPauseDelay = 9 * rpc.QueuePauseDuration
 	// conflictRetention is how long a key has pauses after its latest conflict.
 	conflictRetention = 10 * time.Second
 	// maxPausedKeyCount bounds the keys of a PauseTable, and maxConflictCount the conflicts that it stores for each.
@@ -35,28 +37,40 @@ type PauseTable struct {
 type pauseSchedule struct {
 	// conflicts are the start timestamps of failed attempts whose retries have not joined the queue. A single one
 	// causes no pause, since it shows no loop.
-	conflicts            []keyspace.Timestamp
-	seed                 uint64
-	startedAt, expiresAt time.Duration
+	conflicts []keyspace.Timestamp
+	// lowestHash is the lowest hash of the start timestamps of the conflicts since the last pause.
+	lowestHash         uint64
+	random             rand.PCG
+	pauseAt, expiresAt time.Duration
+}
+
+func (s *pauseSchedule) schedulePause(after time.Duration) {
+	s.pauseAt = after + minPauseDelay + time.Duration(s.random.Uint64()%uint64(maxPauseDelay-minPauseDelay))
 }
 
 // IsEmpty reports whether no key has a schedule at now.
 func (t *PauseTable) IsEmpty(now time.Duration) bool { return t.expiresAt <= now }
 
+// findSchedule returns nil, or a schedule whose pause has not ended.
 func (t *PauseTable) findSchedule(key []byte, now time.Duration) *pauseSchedule {
 	if t.IsEmpty(now) {
 		return nil
 	}
-	if schedule := t.byKeyHash[xxh3.Hash(key)]; schedule != nil && now < schedule.expiresAt {
-		return schedule
+	schedule := t.byKeyHash[xxh3.Hash(key)]
+	if schedule == nil || schedule.expiresAt <= now {
+		return nil
 	}
-	return nil
+	for schedule.pauseAt+rpc.QueuePauseDuration <= now {
+		schedule.lowestHash = math.MaxUint64
+		schedule.schedulePause(schedule.pauseAt + rpc.QueuePauseDuration)
+	}
+	return schedule
 }
 
 // RecordConflict records that the attempt startTS, which needed key, has failed.
 //
-// The keys of one attempt must pause together, on any shards. Each follows the schedule that began with the conflict
-// whose timestamp has the lowest hash. That is the same conflict for all, and it seldom changes.
+// The keys of one attempt must pause together, on any shards. Each times its next pause from the conflict with the
+// lowestHash, which is nearly always the same one for all of them. That needs neither a message nor a common clock.
 func (t *PauseTable) RecordConflict(key []byte, startTS keyspace.Timestamp, now time.Duration) {
 	if t.IsEmpty(now) {
 		t.byKeyHash = map[uint64]*pauseSchedule{}
@@ -65,15 +79,18 @@ func (t *PauseTable) RecordConflict(key []byte, startTS keyspace.Timestamp, now 
 		isFull := len(t.byKeyHash) > maxPausedKeyCount/2
 		maps.DeleteFunc(t.byKeyHash, func(_ uint64, s *pauseSchedule) bool { return s.expiresAt <= now || isFull && len(s.conflicts) == 1 })
 	}
-	schedule, seed := t.findSchedule(key, now), rand.NewPCG(startTS, startTS).Uint64()
-	switch {
-	case schedule == nil && len(t.byKeyHash) >= maxPausedKeyCount:
-		return
-	case schedule == nil:
-		schedule = &pauseSchedule{seed: seed, startedAt: now}
+	schedule := t.findSchedule(key, now)
+	if schedule == nil {
+		if len(t.byKeyHash) >= maxPausedKeyCount {
+			return
+		}
+		schedule = &pauseSchedule{lowestHash: math.MaxUint64, pauseAt: now + maxPauseDelay}
 		t.byKeyHash[xxh3.Hash(key)] = schedule
-	case seed < schedule.seed || now-schedule.startedAt > conflictRetention:
-		schedule.seed, schedule.startedAt = seed, now
+	}
+	random := *rand.NewPCG(startTS, startTS)
+	if hash := random.Uint64(); hash < schedule.lowestHash && now < schedule.pauseAt {
+		schedule.lowestHash, schedule.random = hash, random
+		schedule.schedulePause(now)
 	}
 	if len(schedule.conflicts) < maxConflictCount && !slices.Contains(schedule.conflicts, startTS) {
 		schedule.conflicts = append(schedule.conflicts, startTS)
@@ -96,17 +113,12 @@ func (t *PauseTable) RecordRetry(key []byte, priority keyspace.Timestamp, now ti
 func (t *PauseTable) RecordCommit(key []byte, now time.Duration) {
 	if t.IsPaused(key, now) {
 		schedule := t.findSchedule(key, now)
-		schedule.expiresAt = min(schedule.expiresAt, now+2*rpc.QueuePauseDuration)
+		schedule.expiresAt = min(schedule.expiresAt, schedule.pauseAt+rpc.QueuePauseDuration)
 	}
 }
 
 // IsPaused reports whether key has a pause at now.
 func (t *PauseTable) IsPaused(key []byte, now time.Duration) bool {
 	schedule := t.findSchedule(key, now)
-	if schedule == nil || len(schedule.conflicts) == 1 {
-		return false
-	}
-	slot := uint64((now - schedule.startedAt) / rpc.QueuePauseDuration)
-	// The first slot leaves time for RecordRetry.
-	return slot > 0 && slot%slotsPerPause == rand.NewPCG(schedule.seed, slot/slotsPerPause).Uint64()%slotsPerPause
+	return schedule != nil && len(schedule.conflicts) > 1 && schedule.pauseAt <= now
 }

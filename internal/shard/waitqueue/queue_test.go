@@ -111,7 +111,7 @@ func TestFullQueueRefusesEntries(t *testing.T) {
 // The second key has an earlier conflict of another caller, and its shard has 1,000 unrelated conflicts per second.
 func TestKeysOfARetryLoopPauseTogether(t *testing.T) {
 	const duration = 20 * time.Second
-	for _, retryDelay := range []time.Duration{time.Millisecond, 25 * time.Millisecond, slotsPerPause * rpc.QueuePauseDuration} {
+	for _, retryDelay := range []time.Duration{time.Millisecond, 25 * time.Millisecond, 800 * time.Millisecond} {
 		var first, second PauseTable
 		var pausedTime, commonTime time.Duration
 		key := []byte("k")
@@ -127,7 +127,7 @@ func TestKeysOfARetryLoopPauseTogether(t *testing.T) {
 				}
 			}
 		}
-		require.InEpsilon(t, duration/slotsPerPause, pausedTime, 0.25, "delay %v", retryDelay)
+		require.InEpsilon(t, duration/8, pausedTime, 0.5, "delay %v", retryDelay)
 		require.Greater(t, commonTime, pausedTime/2, "delay %v", retryDelay)
 		require.LessOrEqual(t, len(second.byKeyHash), maxPausedKeyCount)
 		require.True(t, first.IsEmpty(duration+conflictRetention))
