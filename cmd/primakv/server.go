@@ -96,7 +96,7 @@ reloads node.crt and node.key.`,
 	flags := command.Flags()
 	addDataDirectoryFlag(command, &config.DataDirectory, "`directory` of the node's data; created if absent")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", server.DefaultRuntimeDirectory,
-		"memory-backed `directory` of the marker that shows a restarted node that its data is current")
+		"memory-backed `directory` of the marker that reveals a stale data directory after a restart")
 	flags.StringVar(&config.Listen, "listen", defaultAddress, "host:port `address` to listen on")
 	flags.StringVar(&config.Advertise, "advertise", "", "host:port `address` by which others reach this node (default: --listen)")
 	flags.Var(&addressList{target: &config.Join}, "join", "comma-separated `addresses` of a few nodes of the cluster; may include this one")

@@ -30,7 +30,7 @@ func (s *Server) openMarker(clusterID string, nodeID uint32, groupCount int) rec
 	directory := filepath.Join(s.config.RuntimeDirectory, fmt.Sprintf("primakv-%d", os.Geteuid()))
 	marker, err := openMarkerFile(directory, name, groupCount*int(unsafe.Sizeof(recovery.MarkerSlot{})))
 	if err != nil {
-		s.config.Logger.Warn("cannot open the restart marker, so each restart of this node counts as a reboot; set --runtime-dir", "error", err)
+		s.config.Logger.Warn("cannot open the restart marker, which reveals a stale data directory; set --runtime-dir", "error", err)
 		return nil
 	}
 	s.marker.Store(marker)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -30,7 +29,12 @@ func TestOldDiskWithItsMarkerIsNotTrusted(t *testing.T) {
 	restoreHost()
 	reverted.start(c.getEndpoints())
 	lagging.start(c.getEndpoints())
-	knownbug.ExpectRace(t, c.checkNewValue())
+	requireNoError(t, c.checkNewValue())
+
+	current.start(c.getEndpoints())
+	if result := c.run("get", "key", "--timeout", "100s"); result.stdout != "new" {
+		t.Errorf("get returned %+v, expected %q", result, "new")
+	}
 }
 
 // The emptied node's former host and the dead node form a majority that knows nothing of the recovery.

@@ -15,17 +15,15 @@ type diskDamage struct {
 	needsStaleCopy bool
 	// isLatent means that the node starts, and finds the damage later.
 	isLatent bool
-	// isPartial means that the log of a replica may remain intact, so that it resumes if the node has its marker.
-	isPartial bool
-	apply     func(directory string, random *rand.Rand) error
+	apply    func(directory string, random *rand.Rand) error
 }
 
 var diskDamages = []diskDamage{
 	{name: "empty_disk", apply: func(directory string, _ *rand.Rand) error { return os.RemoveAll(directory) }},
 	{name: "stale_copy", needsStaleCopy: true, apply: restoreStaleCopy},
-	{name: "torn_log_tail", isPartial: true, apply: diskfault.TearLogTail},
+	{name: "torn_log_tail", apply: diskfault.TearLogTail},
 	{name: "corrupt_log_block", apply: diskfault.CorruptLogBlock},
-	{name: "corrupt_sstable_block", isLatent: true, isPartial: true, apply: diskfault.CorruptSSTables},
+	{name: "corrupt_sstable_block", isLatent: true, apply: diskfault.CorruptSSTables},
 }
 
 func getCopyPath(directory string) string { return directory + ".copy" }

@@ -40,17 +40,8 @@ func runDiskLoss(r *run) error {
 	}
 	r.startWorkload(r.newWorkloadConfig("background", fullMix, max(r.Rate/2, 1)))
 	d := &diskLoss{run: r, status: status}
-	// These come first, because later cases delete the markers of all nodes.
 	if err := d.runCase("restart_peer_down", d.restartWithPeerDown); err != nil {
 		return err
-	}
-	for _, damage := range diskDamages {
-		if !damage.isPartial {
-			continue
-		}
-		if err := d.runCase(damage.name+"_peer_down_with_marker", func() error { return d.damagePartlyWithMarker(damage) }); err != nil {
-			return err
-		}
 	}
 	for _, damage := range diskDamages {
 		if err := d.runCase(damage.name, func() error { return d.damageAlone(damage) }); err != nil {
@@ -107,9 +98,6 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 	}
 	heal := d.isolateNodes(d.other)
 	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target))
-	if damage.isPartial {
-		err = errors.Join(err, os.RemoveAll(d.getRuntimeDirectory()))
-	}
 	err = errors.Join(err, d.restartDamaged(damage))
 	heal()
 	if err := errors.Join(err, d.checkShardWaits(), d.restartNode(d.peer)); err != nil {
@@ -118,30 +106,34 @@ func (d *diskLoss) damageWithPeerDown(damage diskDamage) error {
 	return d.waitForLatentRepair(damage)
 }
 
-// damagePartlyWithMarker is damageWithPeerDown without a reboot. A replica resumes if the damage has spared its log, so the
-// shard may serve while the peer is down. The check of the workload's history requires that it then lacks no write.
-func (d *diskLoss) damagePartlyWithMarker(damage diskDamage) error {
-	if err := d.prepareDamage(damage); err != nil {
-		return err
-	}
-	heal := d.isolateNodes(d.other)
-	err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target), d.restartDamaged(damage))
-	heal()
-	if err := errors.Join(err, sleep(d.ctx, waitObservation), d.restartNode(d.peer)); err != nil {
-		return err
-	}
-	return d.waitForLatentRepair(damage)
-}
-
 // restartWithPeerDown requires that writes resume without an operator.
 func (d *diskLoss) restartWithPeerDown() error {
-	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer, d.target)); err != nil {
+	if err := errors.Join(d.writeToAllShards(), d.killNodes(d.peer), d.waitUntilPeerIsDemoted(), d.writeToAllShards(), d.killNodes(d.target)); err != nil {
 		return err
 	}
 	start := readClock()
 	err := errors.Join(d.restartNode(d.target), d.writeToAllShards())
 	d.raiseDuration("restart_peer_down_service_ms", start)
 	return errors.Join(err, d.restartNode(d.peer))
+}
+
+func (d *diskLoss) waitUntilPeerIsDemoted() error {
+	isPeer := func(node *wire.NodeStatus) bool { return node.Address == d.Endpoints[d.peer] }
+	peerID := d.status.Nodes[slices.IndexFunc(d.status.Nodes, isPeer)].Id
+	return d.waitUntil("the peer is demoted", func(ctx context.Context) error {
+		for _, node := range slices.DeleteFunc(slices.Clone(d.status.Nodes), isPeer) {
+			report, err := d.admin.GetNodeReport(ctx, node.Address)
+			if err != nil {
+				return err
+			}
+			for _, replica := range report.Replicas {
+				if status := replica.Status; slices.Contains(status.VoterNodeIds, peerID) && !slices.Contains(status.DemotedNodeIds, peerID) {
+					return fmt.Errorf("it is a voter of group %d on %s", status.Group, node.Address)
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // recoverWithPeerDown retires the peer beside a rebooted node, which loses nothing.
