@@ -1,0 +1,72 @@
+# Trust only a replica that has caught up and run continuously
+
+This replaces the trust in [restart markers](restart-marker.md), and the evidence of [bug-memory-snapshot.md](bug-memory-snapshot.md).
+
+## Problem
+
+A snapshot of a machine with its memory restores the marker, or the running process, together with the disk. With a peer that had lagged since the snapshot,
+that node elected a leader without acknowledged writes: `TestOldDiskWithItsMarkerIsNotTrusted` read `old` after a put of `new`. The marker had meanwhile grown
+a state of trust, fences with four exceptions, and acknowledgements in every message, and a reboot beside a dead node still needed an operator.
+
+The earlier entry proves that a restore and a pause beside a dead node look the same, and concluded that both must serve. The other conclusion is that both wait,
+and that the wait must be made rare.
+
+## Options
+
+| option | result |
+| --- | --- |
+| No restart is trusted, and nothing else changes. | Leaves a restored process trusted. Each restart beside a dead node needs an operator. |
+| A replica distrusts itself after 2 s without a peer's message. | Needs no clock, but after a network outage all are recovering, and the loss of one node then stops the group. Not built here. |
+| A log entry marks the dead voter, and the configuration stays. | Gains nothing. If A may restart and elect with B, then A and C must not commit without B, since A could return to a state with the mark. That is a demotion. Reasoned. |
+| Chosen: a restart, a pause, lost time or a new generation ends the trust, and a leader demotes an unavailable voter. | All 54 cases of `TestRestoredProcessElectsNoLeaderWithALaggingNode` keep their writes. |
+
+## Detecting lost time
+
+A node could track each peer's clock offset itself. That state is restored with it, and a delayed first message looks like a later loss. The peer keeps it instead:
+each message names a time that the recipient's clock must have reached. A delay only lowers that bound, so overload interrupts nobody, and a clock that has
+gone back needs no tolerance. The node adds the loss to its clock, so it counts once. A new clock ID per interruption would have discarded the evidence
+in the usual case, in which taking the snapshot already pauses the machine.
+
+The earlier entry said that Linux does not expose the VM generation. That holds for `vmgenid`, but the VMClock device has `vm_generation_counter`
+(`include/uapi/linux/vmclock-abi.h`), in a page that a process can map. Only a file with that layout was tested.
+
+## A restored leader forks its term
+
+The design at first covered only votes. But a leader whose clock continues learns of the restore from a peer, and may append before that. Its new entry has the term and
+index of a forgotten one, so Raft takes the two for equal, and replicas diverge without any election. The tests had missed it because they restarted a process as trusted
+instead of restoring one. Two rules close it:
+
+- A replica that loses its trust discards the uncommitted entries of the term that it led. The model already lets a crash lose those. Replacing the replica would cost a snapshot per pause.
+- A follower drops the first new entries after 2 s of its leader's silence. The leader repeats them only after a response, which has the evidence. Dropping every late append
+  would never deliver a large entry on a slow link.
+
+Reading the clock only for frames with Raft messages was tried, to save a system call. A client's write then forked the log in 4 of the 18 cases with an instant restore.
+
+The tests now restore real processes. A run depends only on its seed, so they repeat it up to the snapshot, and move that process into the first run.
+
+## Demotion
+
+Reducing an odd number of voters by one keeps the size of the majority, and among an even number a majority is already a recovery quorum. So one rule covers 3 and 5 voters,
+and no commit needs fewer disks. Its price: from the demotion until the promotion, the group needs both other voters, even if the demoted one was only partitioned.
+
+| first version | what was wrong | now |
+| --- | --- | --- |
+| A demoted voter is any learner. | By reading: placement replaces a stalled learner after 10 s, and Raft restarted in the joint configuration loses `LearnersNext`, so it removes the voter. | The checkpoint lists it, and reports count it as a voter. |
+| A removal counts only the voters. | `TestDrainKeepsTheQuorumOfTheMetadataGroup` went from 3 live copies to 2. | It counts the demoted one. |
+| Only silence demotes. | `TestLocalIsReadyWhileAJoinedNodeIsDown` hung: it stops one node, and restarts the others at once. | A node that stops gracefully waits for its demotion. |
+| A hung disk is demoted after 10 s. | With syncs of 10 to 20 s, `TestElectionConvergesWithAVoterWhoseSyncsAreSlow` lost its leader for good. | One minute. |
+| A leader of two voters waits for its quorum check when the other restarts. | Commits resumed after 3.0 and 3.2 s in two simulator seeds. | It campaigns at the rejoin request. |
+
+Demoting at a broken connection would shorten the 2.8 s after a crash of the process. It was not built: a reset does not show that the node is dead, and a dead machine sends none.
+
+## What stays
+
+The fence per node stays, because a process that a moved node has left behind runs continuously. The marker keeps one position per group, which can only prove a disk stale:
+a single node and `recover` have no peer to ask.
+
+## Limits
+
+- Lost time shows only to a peer that has heard from that process and has not restarted, or through a fence. Less than 2 s of it shows only if the clock went back.
+- A restored leader that crashes before any peer has answered keeps its new entries.
+- `recover` takes a lost time or a new generation for a possible loss, but not a pause, which is far more often a stalled process.
+- Clocks that drift by 2 s between two contacts cause one needless catch-up.
