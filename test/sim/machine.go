@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/node"
@@ -27,22 +28,27 @@ type disk struct {
 // machine runs one node at a time.
 type machine struct {
 	degradation
-	sim        *simulation
-	address    string
-	disk       disk
-	staleCopy  *disk           // An earlier crash-consistent state of disk, or nil.
-	marker     recovery.Marker // nil until the node opens it on its present host.
-	formerHost *formerHost     // May be nil.
-	endpoint   *endpoint       // The latest process.
-	loops      []*process      // Those of endpoint.
-	node       *node.Node      // Runs on loops.
-	isLost     bool            // The machine never starts again.
+	sim           *simulation
+	address, zone string
+	disk          disk
+	staleCopy     *disk               // An earlier crash-consistent state of disk, or nil.
+	marker        recovery.Marker     // nil until the node opens it on its present host.
+	formerHost    *formerHost         // May be nil.
+	endpoint      *endpoint           // The latest process.
+	loops         []*process          // Those of endpoint.
+	node          *node.Node          // Runs on loops.
+	bootClock     *bootClock          // That of endpoint.
+	monitor       *continuity.Monitor // Reads bootClock.
+	isLost        bool                // The machine never starts again.
 	// mayBeRetired lets the node exit once because a recovery has retired its disk.
 	mayBeRetired bool
 }
 
 func (s *simulation) addMachine() *machine {
 	m := &machine{sim: s, address: fmt.Sprintf("node-%d:1", len(s.machines)+1)}
+	if s.settings.zoneCount > 0 {
+		m.zone = fmt.Sprint("zone-", len(s.machines)%s.settings.zoneCount)
+	}
 	m.disk = m.newEmptyDisk()
 	s.machines = append(s.machines, m)
 	return m
@@ -81,9 +87,14 @@ func (m *machine) start() {
 		loops = append(loops, m.loops[index])
 	}
 	proofKey := sha256.Sum256(fmt.Append(nil, m.address, s.scheduler.Now()))
+	logger := slog.New(logCounter{s, m.address})
+	m.bootClock = &bootClock{sim: s, offset: m.endpoint.clockOffset}
+	m.monitor = continuity.NewMonitor(m.bootClock, logger)
 	started, err := node.Start(node.Config{
+		Continuity:         m.monitor,
 		ProofKey:           proofKey[:proof.KeySize],
 		Address:            m.address,
+		Zone:               m.zone,
 		Join:               s.listNodeAddresses(),
 		Loops:              loops,
 		Log:                countingLog{m.disk.log, s.coverage},
@@ -91,7 +102,7 @@ func (m *machine) start() {
 		Sender:             m.endpoint,
 		MemoryLimit:        s.settings.memoryLimit,
 		VersionMemoryLimit: s.settings.memoryLimit / 4 * 3,
-		Logger:             slog.New(logCounter{s, m.address}),
+		Logger:             logger,
 		OnFailure:          m.handleFailure,
 		OpenMarker:         m.openMarker,
 		VersionRetention:   s.settings.versionRetention,
@@ -124,7 +135,8 @@ func (m *machine) killProcess() {
 func (s *simulation) createCluster() error {
 	var nodes []*wire.Node
 	for range s.settings.nodeCount {
-		nodes = append(nodes, &wire.Node{Address: s.addMachine().address})
+		m := s.addMachine()
+		nodes = append(nodes, &wire.Node{Address: m.address, Zone: m.zone})
 	}
 	for _, m := range s.machines {
 		m.start()

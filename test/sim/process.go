@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"container/list"
 	"math/rand/v2"
 	"time"
 
@@ -17,7 +18,13 @@ type process struct {
 	parent    *process // Not nil for one of a node's loops, which also stops while its parent does.
 	isDead    bool
 	isPaused  bool
-	backlog   []func() // The callbacks that became due during a pause.
+	backlog   []func()  // The callbacks that became due during a pause.
+	timers    list.List // Of each pending timer.
+}
+
+type timer struct {
+	deadline time.Duration
+	callback func()
 }
 
 type clock struct {
@@ -64,7 +71,21 @@ func (p *process) Go(work, done func()) {
 
 // schedule runs callback after delay in true time, unless the process is dead by then.
 func (p *process) schedule(delay time.Duration, callback func()) {
-	p.scheduler.After(delay, func() { p.run(callback) })
+	element := p.timers.PushBack(timer{p.scheduler.Now() + delay, callback})
+	p.scheduler.After(delay, func() {
+		p.timers.Remove(element)
+		p.run(callback)
+	})
+}
+
+// moveTo continues the process on scheduler. The former one must never advance again.
+func (p *process) moveTo(scheduler *eventloop.Scheduler) {
+	stoppedAt := p.scheduler.Now()
+	p.scheduler = scheduler
+	for range p.timers.Len() {
+		pending := p.timers.Remove(p.timers.Front()).(timer)
+		p.schedule(pending.deadline-stoppedAt, pending.callback)
+	}
 }
 
 func (p *process) run(callback func()) {

@@ -29,6 +29,7 @@ type Result struct {
 // settings are the parameters that vary between seeds.
 type settings struct {
 	nodeCount, shardCount         int
+	zoneCount                     int  // 0 if the nodes have no zones.
 	startsWithTwoNodes            bool // The other nodes join during the faults.
 	clientCount, workersPerClient int
 	duration, thinkTime           time.Duration
@@ -74,6 +75,12 @@ func drawSettings(random *rand.Rand) settings {
 }
 
 type simulation struct {
+	seed uint64
+	// script is all that has been done to the simulation, or nil if the run cannot be repeated.
+	script func(*simulation) error
+	// snapshotCount counts the calls of snapshotMemory. A repetition ends at the count finalSnapshot.
+	snapshotCount, finalSnapshot int
+
 	settings  settings
 	scheduler *eventloop.Scheduler
 	network   *network
@@ -106,7 +113,7 @@ type simulation struct {
 
 func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	scheduler := eventloop.NewScheduler(seed)
-	s := &simulation{settings: drawSettings(scheduler.Rand()), scheduler: scheduler, coverage: Coverage{}, logOutput: logOutput}
+	s := &simulation{seed: seed, settings: drawSettings(scheduler.Rand()), scheduler: scheduler, coverage: Coverage{}, logOutput: logOutput}
 	s.deadlines, s.lastSeenValues = map[uint64]*retentionDeadlines{}, map[string]string{}
 	s.generateBody = generateBody
 	s.network = &network{
@@ -129,7 +136,13 @@ func Run(seed uint64, logOutput io.Writer) (result Result) {
 		}
 		result.TraceHash, result.Coverage = s.network.trace.Sum64(), s.coverage
 	}()
-	return Result{Err: s.run()}
+	return Result{Err: s.runScript((*simulation).run)}
+}
+
+// runScript must be the only use of s.
+func (s *simulation) runScript(script func(*simulation) error) error {
+	s.script = script
+	return script(s)
 }
 
 func (s *simulation) run() error {
