@@ -98,7 +98,7 @@ func (s *Shard) StopLeading() {
 		unanswered = append(unanswered, txn.waiters...)
 		txn.leaderTxnState = leaderTxnState{}
 	}
-	unanswered = append(unanswered, l.queue.deferred...)
+	unanswered = slices.Concat(unanswered, l.queue.paused, l.queue.deferred)
 	for entry := range l.queue.IterateEntries {
 		unanswered = append(unanswered, entry.Waiters...)
 	}

@@ -1,5 +1,5 @@
 // Package shard is the state machine of one shard replica: transaction records, locks and versions,
-// and on the leader the read lease, lock waits, resolution and retry queues.
+// and on the leader the read lease, lock waits, resolution and the wait queue.
 //
 // Replicated state changes only in Apply, from the entry and replicated state alone. Everything in
 // the leader type is advisory or tied to one term, and is discarded when the term ends. A request

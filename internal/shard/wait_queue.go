@@ -19,8 +19,8 @@ import (
 type waitQueue struct {
 	waitqueue.Queue[request]
 	pauses waitqueue.PauseTable
-	// deferred holds the AcquireSpans requests that wait for a proposed prewrite or for the end of a pause.
-	deferred []request
+	// The AcquireSpans requests that wait for the end of a pause, and for a proposed prewrite.
+	paused, deferred []request
 }
 
 func (s *Shard) checkSpans(spans []*wire.Span) *wire.Error {
@@ -58,7 +58,7 @@ func (l *leader) handleAcquireSpans(r request, acquire *wire.AcquireSpansRequest
 	}
 	for _, span := range acquire.Spans {
 		if l.queue.pauses.IsPaused(span.Key, l.config.Loop.Now()) {
-			l.park(&l.queue.deferred, len(l.queue.deferred), r)
+			l.park(&l.queue.paused, len(l.queue.paused), r)
 			return
 		}
 		needsSnapshot := span.Mode == wire.SpanMode_SPAN_MODE_EXCLUSIVE || span.Mode == wire.SpanMode_SPAN_MODE_READ
@@ -73,16 +73,19 @@ func (l *leader) handleAcquireSpans(r request, acquire *wire.AcquireSpansRequest
 
 // addQueueEntry returns false if it has refused r.
 func (l *leader) addQueueEntry(r request, acquire *wire.AcquireSpansRequest) bool {
-	now := l.config.Loop.Now()
+	now, hasEndedPause := l.config.Loop.Now(), false
 	for _, span := range acquire.Spans {
-		if l.queue.pauses.RecordRetry(span.Key, acquire.Priority, now); l.queue.HasKey(span.Key) {
+		hasEndedPause = l.queue.pauses.RecordRetry(span.Key, acquire.Priority, now) || hasEndedPause
+		if l.queue.HasKey(span.Key) {
 			l.contention.record(span.Key, now)
 		}
 	}
 	replaced, err := l.queue.Add(acquire, now)
 	l.scheduleSweep()
 	l.wakeSuccessors(replaced)
-	l.wake(&l.queue.deferred) // RecordRetry may have ended a pause.
+	if hasEndedPause {
+		l.wake(&l.queue.paused)
+	}
 	switch {
 	case errors.Is(err, waitqueue.ErrSuperseded):
 		r.Fail(rpc.Errorf(wire.ErrorCode_CONFLICT, "attempt %d with priority %d: %v", acquire.Attempt, acquire.Priority, err))
@@ -289,7 +292,8 @@ func (l *leader) sweepQueue() {
 	for _, expired := range l.queue.RemoveExpired(l.config.Loop.Now()) {
 		l.wakeSuccessors(expired)
 	}
-	l.wake(&l.queue.deferred)
+	l.wake(&l.queue.paused)
+	l.expireWaiters(&l.queue.paused)
 	l.expireWaiters(&l.queue.deferred)
 	for entry := range l.queue.IterateEntries {
 		l.expireWaiters(&entry.Waiters)

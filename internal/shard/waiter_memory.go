@@ -159,7 +159,7 @@ func (l *leader) setWaiterUsages(usages [waiterClassCount]int64) {
 
 // iterateWaiterLists yields each list of parked requests.
 func (l *leader) iterateWaiterLists(yield func([]request) bool) {
-	lists := [][]request{l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.repeats.deferred, l.repeats.due, l.queue.deferred}
+	lists := [][]request{l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.repeats.deferred, l.repeats.due, l.queue.paused, l.queue.deferred}
 	if slices.ContainsFunc(lists, func(waiters []request) bool { return !yield(waiters) }) {
 		return
 	}

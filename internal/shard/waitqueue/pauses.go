@@ -99,13 +99,16 @@ func (t *PauseTable) RecordConflict(key []byte, startTS keyspace.Timestamp, now 
 }
 
 // RecordRetry undoes the RecordConflict of the attempt whose retry has joined the queue of key with priority.
-func (t *PauseTable) RecordRetry(key []byte, priority keyspace.Timestamp, now time.Duration) {
+// It reports whether that has ended a pause.
+func (t *PauseTable) RecordRetry(key []byte, priority keyspace.Timestamp, now time.Duration) bool {
+	wasPaused := t.IsPaused(key, now)
 	if schedule := t.findSchedule(key, now); schedule != nil {
 		schedule.conflicts = slices.DeleteFunc(schedule.conflicts, func(startTS keyspace.Timestamp) bool { return startTS == priority })
 		if len(schedule.conflicts) == 0 {
 			delete(t.byKeyHash, xxh3.Hash(key))
 		}
 	}
+	return wasPaused && !t.IsPaused(key, now)
 }
 
 // RecordCommit makes the current pause of key, if any, the last one unless another conflict follows. An attempt without

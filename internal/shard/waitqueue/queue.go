@@ -25,11 +25,14 @@ import (
 
 const (
 	// maxSize bounds the memory of all spans, in bytes. Each counts spanOverhead besides its keys.
-	maxSize      = 8 << 20
-	spanOverhead = 256
-	// maxRangeCount bounds the ranges that each write is compared with.
+	maxSize      = 16 << 20
+	spanOverhead = 384
+	// maxRangeCount bounds the ranges of one mode, which are searched linearly.
 	maxRangeCount = 256
 )
+
+// ModeCount is the number of values of wire.SpanMode. The caller refuses any other.
+const ModeCount = wire.SpanMode_SPAN_MODE_PERMIT + 1
 
 // The reasons for which Add refuses an entry.
 var (
@@ -59,20 +62,23 @@ type claim[W any] struct {
 // claimList is in ascending order of priority.
 type claimList[W any] []claim[W]
 
+// claimTable has a list for each mode, so that a search skips the compatible claims.
+type claimTable[W any] [ModeCount]claimList[W]
+
 // keyQueue holds the claims on one key. Invariant: there is at least one.
 type keyQueue[W any] struct {
-	claims      claimList[W]
-	advancedAt  time.Duration // When the first claim was last removed.
+	claims      claimTable[W]
+	advancedAt  time.Duration // When the first claim of a mode was last removed.
 	serviceTime time.Duration // The moving average of the time between two such removals.
 }
 
 // Queue holds the entries of one leader. The zero value is empty.
 type Queue[W any] struct {
-	entries         btree.Map[keyspace.Timestamp, *Entry[W]] // By priority.
-	keys            btree.Map[string, *keyQueue[W]]
-	ranges, permits claimList[W]
-	size            int
-	inherited       map[keyspace.Timestamp]inheritedPriority // By start timestamp.
+	entries   btree.Map[keyspace.Timestamp, *Entry[W]] // By priority.
+	keys      btree.Map[string, *keyQueue[W]]
+	ranges    claimTable[W]
+	size      int
+	inherited map[keyspace.Timestamp]inheritedPriority // By start timestamp.
 }
 
 type inheritedPriority struct {
@@ -111,7 +117,7 @@ func (q *Queue[W]) Add(acquire *wire.AcquireSpansRequest, now time.Duration) (re
 		return nil, ErrSuperseded
 	}
 	for _, span := range acquire.Spans {
-		if q.size >= maxSize || span.Range != nil && len(q.ranges) >= maxRangeCount {
+		if q.size >= maxSize || span.Range != nil && len(q.ranges[span.Mode]) >= maxRangeCount {
 			return removed, ErrFull
 		}
 		if acquire.MaxWaitMs != 0 && q.estimateWait(acquire.Priority, span.Key) > time.Duration(acquire.MaxWaitMs)*time.Millisecond {
@@ -133,14 +139,11 @@ func (q *Queue[W]) Add(acquire *wire.AcquireSpansRequest, now time.Duration) (re
 
 // getClaims returns the list to which span belongs. A key must have one.
 func (q *Queue[W]) getClaims(span *wire.Span) *claimList[W] {
-	switch {
-	case span.Range == nil:
-		queue, _ := q.keys.Get(aliasKey(span.Key))
-		return &queue.claims
-	case span.Mode == wire.SpanMode_SPAN_MODE_PERMIT:
-		return &q.permits
+	if span.Range != nil {
+		return &q.ranges[span.Mode]
 	}
-	return &q.ranges
+	queue, _ := q.keys.Get(aliasKey(span.Key))
+	return &queue.claims[span.Mode]
 }
 
 func (q *Queue[W]) estimateWait(priority keyspace.Timestamp, key []byte) time.Duration {
@@ -170,13 +173,13 @@ func (q *Queue[W]) Remove(priority keyspace.Timestamp, attempt uint32, now time.
 	return entry
 }
 
-// recordAdvance follows the removal of the first claim on key. It bounds the sample, so that one slow or dead holder
+// recordAdvance follows the removal of a first claim on key. It bounds the sample, so that one slow or dead holder
 // causes no refusals.
 func (q *Queue[W]) recordAdvance(key string, now time.Duration) {
 	queue, _ := q.keys.Get(key)
 	sample := min(now-queue.advancedAt, 2*queue.serviceTime+time.Millisecond)
 	queue.advancedAt, queue.serviceTime = now, queue.serviceTime+(sample-queue.serviceTime)/16
-	if len(queue.claims) == 0 {
+	if !slices.ContainsFunc(queue.claims[:], func(claims claimList[W]) bool { return len(claims) > 0 }) {
 		q.keys.Delete(key)
 	}
 }
@@ -205,9 +208,6 @@ func (q *Queue[W]) RemoveExpired(now time.Duration) (expired []*Entry[W]) {
 // FindBlocker returns the youngest entry that is older than priority and conflicts with span, or nil. A removal therefore
 // wakes only its successors.
 func (q *Queue[W]) FindBlocker(priority keyspace.Timestamp, span *wire.Span) *Entry[W] {
-	if span.Mode == wire.SpanMode_SPAN_MODE_PERMIT {
-		return q.permits.findBlocker(priority, span, nil)
-	}
 	blocker := q.ranges.findBlocker(priority, span, nil)
 	if span.Range != nil {
 		q.keys.Ascend(aliasKey(span.Range.Start), func(key string, queue *keyQueue[W]) bool {
@@ -262,18 +262,36 @@ func (l claimList[W]) countOlder(priority keyspace.Timestamp) int {
 	return count
 }
 
-// findBlocker is Queue.FindBlocker for l and candidate, which may be nil.
-func (l claimList[W]) findBlocker(priority keyspace.Timestamp, span *wire.Span, candidate *Entry[W]) *Entry[W] {
-	for _, older := range slices.Backward(l[:l.countOlder(priority)]) {
-		if candidate != nil && older.entry.priority <= candidate.priority {
-			break
+func (t *claimTable[W]) countOlder(priority keyspace.Timestamp) (count int) {
+	for _, claims := range t {
+		count += claims.countOlder(priority)
+	}
+	return count
+}
+
+// findBlocker is Queue.FindBlocker for t and candidate, which may be nil.
+func (t *claimTable[W]) findBlocker(priority keyspace.Timestamp, span *wire.Span, candidate *Entry[W]) *Entry[W] {
+	for mode, claims := range t {
+		if !haveConflict(wire.SpanMode(mode), span.Mode) {
+			continue
 		}
-		if (older.span.Mode != span.Mode || span.Mode == wire.SpanMode_SPAN_MODE_EXCLUSIVE || span.Mode == wire.SpanMode_SPAN_MODE_PERMIT) &&
-			haveOverlap(older.span, span) {
-			return older.entry
+		for _, older := range slices.Backward(claims[:claims.countOlder(priority)]) {
+			if candidate != nil && older.entry.priority <= candidate.priority {
+				break
+			}
+			if haveOverlap(older.span, span) {
+				candidate = older.entry
+			}
 		}
 	}
 	return candidate
+}
+
+func haveConflict(a, b wire.SpanMode) bool {
+	if a == wire.SpanMode_SPAN_MODE_PERMIT || b == wire.SpanMode_SPAN_MODE_PERMIT {
+		return a == b
+	}
+	return a != b || a == wire.SpanMode_SPAN_MODE_EXCLUSIVE
 }
 
 func haveOverlap(a, b *wire.Span) bool { return startsBeforeEnd(a, b) && startsBeforeEnd(b, a) }

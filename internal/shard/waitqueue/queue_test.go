@@ -55,7 +55,7 @@ func TestScripts(t *testing.T) {
 			return output
 		})
 		q.RemoveExpired(now + rpc.QueueEntryTTL)
-		require.Zero(t, q.size+q.Len()+q.keys.Len()+len(q.ranges)+len(q.permits)+len(q.inherited))
+		require.Zero(t, q.size+q.Len()+q.keys.Len()+q.ranges.countOlder(1000)+len(q.inherited))
 	})
 }
 
@@ -97,7 +97,7 @@ func TestAddRefusesAWaitAboveItsLimit(t *testing.T) {
 }
 
 func TestFullQueueRefusesEntries(t *testing.T) {
-	for expectedCount, span := range map[int]*wire.Span{maxRangeCount: {Range: &wire.KeyRange{}}, 1016: {Key: make([]byte, 8000)}} {
+	for expectedCount, span := range map[int]*wire.Span{maxRangeCount: {Range: &wire.KeyRange{}}, 2001: {Key: make([]byte, 8000)}} {
 		var q Queue[struct{}]
 		var err error
 		for err == nil {
