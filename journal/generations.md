@@ -41,9 +41,9 @@ The first idea was to intersect the write quorums of the newest configuration. T
 
 | rule | states until a lost entry |
 | --- | --- |
-| Count a stale disk. | under 1,300 |
-| Check only the committed configuration. | under 1,300 |
-| Check the incoming voters of a joint configuration, which are the newest. | under 1,300 |
+| Count a stale disk. | 91 |
+| Check only the committed configuration. | 1,275 |
+| Check the incoming voters of a joint configuration, which are the newest. | 143 |
 
 The plan checks every configuration from the commit index to the end of the source's log, and the outgoing voters of a joint one.
 It compares replica IDs, so a copy from before a rebuild does not count. The restart marker, which no longer grants trust, still proves a disk stale.
@@ -62,6 +62,7 @@ that it has not promised, exits. That also covers a node whose registration was 
 ## What failed
 
 - A wiped node that joined between the inspection and the freeze was left out and exited (simulator seeds 93 and 124). The freeze now reaches uninitialized nodes, and a node without data adopts any later generation.
+- A copy of a frozen directory waited forever for the run that it had promised. It now exits once that run has finished.
 - The command hung if its router had cached a silent lost node as a leader, because the search ignored closed leaders once a request had been sent.
 - The gateway answered `internal` to a read from before the recovery. The black-box history found that.
 - A single voter that restarts before its first new replica needs another `recover` (1 of 500 seeds). Trusting it would let a copy from that interval elect itself later.

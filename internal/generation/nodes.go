@@ -93,7 +93,7 @@ func (r *Run) chooseSurvivors() error {
 			r.result.RetiredNodes = append(r.result.RetiredNodes, node)
 		case found.failure != nil:
 			silentAddresses, firstFailure = append(silentAddresses, node.Address), cmp.Or(firstFailure, found.failure)
-		case len(found.Logs) > 0 && found.ClusterMap.Generation < r.newestMap.Generation && !hasPromised(found.Promises, r.newestMap.Generation):
+		case len(found.Logs) > 0 && found.ClusterMap.Generation < r.newestMap.Generation && !IsAwaitedBy(r.newestMap, found.Promises):
 			return fmt.Errorf("the data directory of node %d at %s predates an earlier recovery; stop the node, and name it in --lost", node.Id, node.Address)
 		default:
 			r.survivors = append(r.survivors, node)
@@ -110,9 +110,12 @@ func (r *Run) listInitializedSurvivors() []*wire.Node {
 	return slices.DeleteFunc(slices.Clone(r.survivors), func(node *wire.Node) bool { return r.inspections[node.Id].ClusterMap == nil })
 }
 
-// hasPromised reports whether one of promises is for generation.
-func hasPromised(promises []*wire.GenerationPromise, generation uint64) bool {
-	return slices.ContainsFunc(promises, func(promise *wire.GenerationPromise) bool { return promise.Generation == generation })
+// IsAwaitedBy reports whether a node of an earlier generation, which has promises, may yet have to start that of clusterMap.
+// A recovery finishes only after all of its nodes have, so a directory with its promise is then an old copy.
+func IsAwaitedBy(clusterMap *wire.ClusterMap, promises []*wire.GenerationPromise) bool {
+	return slices.ContainsFunc(promises, func(promise *wire.GenerationPromise) bool {
+		return promise.Generation > clusterMap.Generation || promise.Generation == clusterMap.Generation && clusterMap.PendingRecovery != nil
+	})
 }
 
 // callSurvivors calls done with the first failure, once each survivor has answered or timed out.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
@@ -165,7 +166,7 @@ func (n *Node) isValidStart(request *wire.StartGenerationRequest) bool {
 // One without data, which was joining during the recovery, has nothing to retire.
 func (n *Node) retireIfExcluded(clusterMap *wire.ClusterMap) {
 	host, record := n.host.Load(), n.identity.record
-	if n.participant.isStarting || clusterMap.Generation <= max(record.ClusterMap.Generation, n.getLatestPromise().GetGeneration()) {
+	if n.participant.isStarting || clusterMap.Generation <= record.ClusterMap.Generation || generation.IsAwaitedBy(clusterMap, record.Promises) {
 		return
 	}
 	n.participant.isStarting = true

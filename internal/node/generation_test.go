@@ -479,3 +479,17 @@ func TestOtherShardsAreRecoveredWhileALossyOneStaysClosed(t *testing.T) {
 	require.Equal(t, []keyspace.GroupID{1}, c.recoverWithLoss().LossyShards)
 	c.writeValue("later")
 }
+
+func TestCopyOfAFrozenDirectoryIsRetiredOnceItsRecoveryHasFinished(t *testing.T) {
+	c := startCluster(t, 5, 1, Config{})
+	c.stopNode(5)
+	run := c.startRecovery(generation.Config{}, 5)
+	c.waitUntil(networkDelay/2, func() bool { return c.getNode(4).participant.frozenLogs != nil })
+	frozenCopy := c.copyDisk(4)
+	_, err := c.finishRecovery(run)
+	require.NoError(t, err)
+	c.stopNode(4)
+	require.NoError(t, c.startNode(4, frozenCopy))
+	require.ErrorContains(t, c.tryRecover(), "predates an earlier recovery")
+	c.requireRetirement(4)
+}
