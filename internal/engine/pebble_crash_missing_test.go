@@ -91,10 +91,12 @@ func TestMissingTableWithoutManifestEndKeepsLaterTables(t *testing.T) {
 func TestDamagedEditOfCompactionKeepsItsOutput(t *testing.T) {
 	config := newDamageFixture(t).damageCopy(t, nil)
 	engine := openEngine(t, config)
+	engine.scheduler.isEnabled.Store(false) // An automatic compaction after the flush would precede editOffset.
 	setKey(engine.Space(1), "key")
 	engine.Flush()
 	manifest := engine.manifestEnd.current.Load()
 	editOffset := manifest.syncedSize.Load()
+	engine.scheduler.enable()
 	require.NoError(t, engine.db.Compact(t.Context(), encodeKey(1, []byte("key")), encodeEnd(1, nil), false))
 	require.NoError(t, engine.Close())
 	content, err := durable.ReadFile(config.fileSystem, "engine/"+manifest.name)
