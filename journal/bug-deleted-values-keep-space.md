@@ -7,7 +7,7 @@
 after 16,384 deletions, and did not count those of keys that had just been overwritten.
 
 **Fix.** The engine examines each table above the last level once, 10 s or more after it appears, and again after a restart. It looks up at most 4,096 of the table's deletions and adds up what
-they hide. If that exceeds 1/16 of the tables in their range, it compacts the range, one table of the last level at a time. It waits while a snapshot transfer has a view open.
+they hide. If that exceeds 1/16 of the tables in their range, it compacts the range, one table of the last level at a time, which [does not bound](full-disk.md) the space that it needs. It waits while a snapshot transfer has a view open.
 `DeleteSized` was rejected: a stored tombstone or a small overwrite loses the size of the large value below it.
 
 A store that has had any deletion asks for a checkpoint once all its writes have expired, or else after 30 rises of the safe point. The first version had only the second rule, and
