@@ -73,10 +73,17 @@ Neither detects a rollback of all shards to the same moment. Only the plan, whic
 - That a closed shard keeps its evidence if the run decides only its ordinary locks. A lock below the horizon is ordinary, and can be the only proof. A second run then
   opened the shard without `--accept-data-loss`. 150 random seeds missed that; `TestRefusedLossStaysProvenAfterItsLockIsFinalized` shows it. The shard now logs the proof.
   Leaving such locks alone was no fix: their primary records expire after an hour, which would turn committed transactions into partial ones.
+- That every shard can log a seal once it has a quorum. In 1 of 500 simulated seeds, both surviving replicas of a shard were damaged and could commit nothing, so the
+  command never ended and would have kept every shard closed. A timeout would bring back the fences' flaw, so the plan instead omits a shard that has a damaged replica and no leader. Its term keeps it closed.
+  Beside such a shard, one that may have lost entries reports the outcomes that it lacks as unknown.
+- That a count of partly applied transactions needs no qualification. On real processes whose survivor lagged by 32 s, it was 12 where 17 were half applied. The other 5 had their
+  primary on the lost shard, and were the oldest of those. The report now says when it may be incomplete.
 - That `late_aborts.go` belonged to the fences. It keeps the outcome of a late abort for the full retention (P4), with or without a recovery, and stays.
 
 ## Limits
 
+- A commit that only an absent shard knows is not listed when a loss is accepted, nor later. The report is marked as incomplete.
 - Records hold no keys, so a report names a transaction by its timestamps and shards.
 - A transaction whose primary record is lost entirely is identified only while a secondary has its record, which is about 10 s. Keeping those for the outcome retention would
-  multiply the stored records by the participant count.
+  multiply the stored records by the participant count. Holding the horizon for each lagging replica would cover the usual case, but adds that load to all shards during
+  every node failure. Neither was built.

@@ -62,5 +62,9 @@ func DescribeLoss(loss *wire.LossReport) string {
 	if len(possible) > 0 {
 		text += conjunction + " may have lost commits of " + NameGroups(possible)
 	}
-	return fmt.Sprintf("%s, with timestamps above %d and up to %d (partly applied transactions: %d)", text, lostAfterTS, loss.LastTs, loss.PartialTxnCount)
+	count := fmt.Sprint(loss.PartialTxnCount)
+	if loss.IsIncomplete {
+		count += ", and possibly others in that range whose records no longer exist"
+	}
+	return fmt.Sprintf("%s, with timestamps above %d and up to %d (partly applied transactions: %s)", text, lostAfterTS, loss.LastTs, count)
 }

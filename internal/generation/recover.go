@@ -89,11 +89,12 @@ type Run struct {
 	done   func(Result, error) // nil once the run has ended.
 	result Result
 
-	newestMap   *wire.ClusterMap
-	inspections map[uint32]inspection // By node ID.
-	survivors   []*wire.Node
-	promise     *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
-	settlement  *settlement.Settlement  // nil until all survivors have started the generation.
+	newestMap     *wire.ClusterMap
+	inspections   map[uint32]inspection // By node ID.
+	damagedShards []keyspace.GroupID    // See listDamagedShards.
+	survivors     []*wire.Node
+	promise       *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
+	settlement    *settlement.Settlement  // nil until all survivors have started the generation.
 }
 
 // Recover starts a run, which calls done once. It must be called on config.Loop.
@@ -152,7 +153,9 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 }
 
 func (r *Run) checkPlan() {
-	if r.result.IsNeeded = r.isNeeded(); !r.result.IsNeeded {
+	status := r.assembleStatus()
+	r.damagedShards = listDamagedShards(status)
+	if r.result.IsNeeded = r.isNeeded(status); !r.result.IsNeeded {
 		r.finish(nil)
 		return
 	}
@@ -209,13 +212,16 @@ func (r *Run) start(plan *Plan) {
 	}))
 }
 
-// isNeeded reports whether a node is to be retired, a recovery is unfinished, or a group does not serve.
-func (r *Run) isNeeded() bool {
+func (r *Run) assembleStatus() *wire.ClusterStatus {
 	var reports []*wire.NodeReport
 	for _, node := range r.survivors {
 		reports = append(reports, r.inspections[node.Id].Report)
 	}
-	status := clusterstatus.Assemble(r.newestMap, reports)
+	return clusterstatus.Assemble(r.newestMap, reports)
+}
+
+// isNeeded reports whether a node is to be retired, a recovery is unfinished, or a group does not serve.
+func (r *Run) isNeeded(status *wire.ClusterStatus) bool {
 	return len(r.result.RetiredNodes) > 0 || status.IsRecoveryUnfinished ||
 		slices.ContainsFunc(clusterstatus.ListGroups(status), func(group *wire.GroupStatus) bool { return !clusterstatus.IsServing(group) })
 }

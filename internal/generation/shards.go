@@ -5,15 +5,28 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/settlement"
 	"github.com/primakv/primakv/internal/wire"
 )
+
+// listDamagedShards returns the shards that may stay without a serving leader in the next generation, and so must not keep the others closed.
+func listDamagedShards(status *wire.ClusterStatus) (shards []keyspace.GroupID) {
+	for _, shard := range status.Shards {
+		if shard.LeaderNodeId == 0 && slices.ContainsFunc(shard.Replicas, func(replica *wire.ReplicaStatus) bool { return replica.Damage != "" }) {
+			shards = append(shards, shard.Group)
+		}
+	}
+	return shards
+}
 
 // seal takes the oracle's floor from the first map that the metadata group commits in the generation.
 func (r *Run) seal() {
 	r.updateMetadata(new(wire.RecoveryUpdate), func() {
 		r.settlement = settlement.New(settlement.Config{
 			Loop: r.config.Loop, Caller: r.config.Router, ShardCount: len(r.newestMap.Groups) - 1, Generation: r.promise.Generation, OracleFloor: r.newestMap.OracleFloor,
+			AbsentShards: r.damagedShards, LossyShards: r.result.LossyShards,
 		})
 		r.settlement.Seal(r.continueAfter("seal", r.audit))
 	})
@@ -33,6 +46,7 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 		return
 	}
 	r.result.Loss = &wire.LossReport{Generation: r.promise.Generation, LastTs: audit.LastTs, PartialTxnCount: audit.PartialTxnCount, PartialTxns: audit.PartialTxns}
+	r.result.Loss.IsIncomplete = audit.IsIncomplete
 	for _, shard := range r.result.LossyShards {
 		loss := &wire.ShardLoss{Shard: shard, IsProven: slices.Contains(audit.StaleShards, shard), LostAfterTs: audit.LostAfterTs[shard-1]}
 		r.result.Loss.Shards = append(r.result.Loss.Shards, loss)
@@ -46,6 +60,10 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 
 func (r *Run) openAllShards() {
 	r.settlement.Settle(nil, r.continueAfter("settle", func() {
+		if len(r.damagedShards) > 0 {
+			r.finish(fmt.Errorf("the other shards serve, but damaged tables keep %s closed; wait until `primakv status` shows a leader there", clusterstatus.NameGroups(r.damagedShards)))
+			return
+		}
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, func() { r.finish(nil) })
 	}))
 }

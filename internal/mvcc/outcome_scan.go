@@ -1,11 +1,14 @@
 package mvcc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/primakv/primakv/internal/engine"
 )
 
 // outcomeSequence yields start timestamps in ascending order, each with its encoded outcome.
@@ -16,26 +19,29 @@ func (s *Store) GetMaxCommitTS() Timestamp { return s.maxCommitTS }
 
 // ScanOutcomes visits every outcome with a StartTS in [from, next), in no particular order, and possibly some above.
 // next is math.MaxUint64 after the last page. visit returns a positive cost, and the costs of a page total a small multiple of budget at most.
-func (s *Store) ScanOutcomes(from Timestamp, budget int, visit func(Outcome) (cost int)) (next Timestamp) {
+// A damaged table hides some of them, and is returned as damage.
+func (s *Store) ScanOutcomes(from Timestamp, budget int, visit func(Outcome) (cost int)) (next Timestamp, damage error) {
 	next = math.MaxUint64
 	for _, table := range []*outcomeTable{&s.primaryOutcomes, &s.secondaryOutcomes} {
 		first := max(from, table.droppedBelow)
 		for _, sequence := range table.listSequences(first) {
-			remainingBudget := budget
-			for startTS, record := range sequence {
-				if remainingBudget <= 0 || startTS >= next {
-					next = min(next, startTS)
-					break
+			damage = cmp.Or(engine.CatchDamage(func() {
+				remainingBudget := budget
+				for startTS, record := range sequence {
+					if remainingBudget <= 0 || startTS >= next {
+						next = min(next, startTS)
+						break
+					}
+					if startTS >= first {
+						outcome := decodeOutcome(record, startTS)
+						outcome.IsPrimary = table == &s.primaryOutcomes
+						remainingBudget -= visit(outcome)
+					}
 				}
-				if startTS >= first {
-					outcome := decodeOutcome(record, startTS)
-					outcome.IsPrimary = table == &s.primaryOutcomes
-					remainingBudget -= visit(outcome)
-				}
-			}
+			}), damage)
 		}
 	}
-	return next
+	return next, damage
 }
 
 // listSequences returns disjoint sequences that hold all outcomes from first onward. They may start earlier.

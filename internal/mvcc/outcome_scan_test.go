@@ -21,7 +21,7 @@ func TestScanOutcomesVisitsEachOutcomeOnce(t *testing.T) {
 		visited := map[Timestamp]Outcome{}
 		for from := first; from != math.MaxUint64; {
 			var page []Outcome
-			from = store.ScanOutcomes(from, budget, func(outcome Outcome) int {
+			from, _ = store.ScanOutcomes(from, budget, func(outcome Outcome) int {
 				page = append(page, outcome)
 				return 1
 			})

@@ -22,12 +22,13 @@ import (
 
 // cluster runs real shards without Raft. Each has one replica, whose log a test may truncate. It implements rpc.Caller.
 type cluster struct {
-	t          testing.TB
-	loop       *eventloop.Scheduler
-	signer     proof.Signer
-	replicas   []*replica // Indexed by shard - 1.
-	generation uint64
-	oracleTS   keyspace.Timestamp
+	t                         testing.TB
+	loop                      *eventloop.Scheduler
+	signer                    proof.Signer
+	replicas                  []*replica // Indexed by shard - 1.
+	generation                uint64
+	absentShards, lossyShards []keyspace.GroupID // For the next Config.
+	oracleTS                  keyspace.Timestamp
 	// requests holds every request so far if keepsRequests is set.
 	requests      []*wire.Request
 	keepsRequests bool
@@ -76,7 +77,7 @@ func (c *cluster) beginGeneration(lostCounts map[keyspace.GroupID]int) *Settleme
 		r.StopLeading()
 		c.startReplica(index, r.log[:len(r.log)-lostCounts[keyspace.GroupID(index+1)]])
 	}
-	return New(Config{Loop: c.loop, Caller: c, ShardCount: len(c.replicas), Generation: c.generation, OracleFloor: floor})
+	return New(Config{Loop: c.loop, Caller: c, ShardCount: len(c.replicas), Generation: c.generation, OracleFloor: floor, AbsentShards: c.absentShards, LossyShards: c.lossyShards})
 }
 
 func (c *cluster) runAfterDelay(callback func()) {

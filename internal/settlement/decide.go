@@ -10,7 +10,7 @@ import (
 // evidence is what the shards know of one transaction.
 type evidence struct {
 	*wire.AuditedTxn
-	records []*wire.AuditedRecord // Parallel to Participants.
+	records []*wire.AuditedRecord // Parallel to Participants. Nil for an absent shard.
 }
 
 // listShards returns the participants whose records have one of states.
@@ -26,7 +26,7 @@ func (e *evidence) listShards(states ...wire.RecordState) (shards []keyspace.Gro
 // primaryShard describes the shard of a transaction's primary record.
 type primaryShard struct {
 	staysClosed bool
-	// mayLackRecord means that entries after the end of its log could have prepared or committed the transaction.
+	// mayLackRecord means that it may have lost entries that prepared or committed the transaction.
 	mayLackRecord bool
 }
 
@@ -69,7 +69,7 @@ func decideTxn(txn *evidence, primary primaryShard) verdict {
 		}
 		// The horizon passes no lock, so a collected record means that the lock was decided in a lost entry.
 		result.isOutcomeUnknown = primaryState == wire.RecordState_RECORD_COLLECTED ||
-			primary.mayLackRecord && len(txn.listShards(wire.RecordState_RECORD_COLLECTED)) > 0
+			primary.mayLackRecord && len(txn.listShards(wire.RecordState_RECORD_COLLECTED, wire.RecordState_RECORD_UNAVAILABLE)) > 0
 		if result.isOutcomeUnknown {
 			result.lostShards = txn.listShards(wire.RecordState_RECORD_PREPARED, wire.RecordState_RECORD_MISSING, wire.RecordState_RECORD_ABORTED)
 		}

@@ -34,7 +34,8 @@ func TestDecideTxn(t *testing.T) {
 	}{
 		{"prepared prepared", open, verdict{undecidedShards: shards{1, 2}}},
 		{"prepared missing", open, verdict{undecidedShards: shards{1}}},
-		{"prepared unavailable", open, verdict{undecidedShards: shards{1}}},
+		{"prepared unavailable", complete, verdict{undecidedShards: shards{1}}},
+		{"prepared unavailable", open, verdict{isOutcomeUnknown: true, undecidedShards: shards{1}, lostShards: shards{1}}},
 		{"missing prepared", open, verdict{undecidedShards: shards{2, 1}}},
 		{"aborted prepared collected", open, verdict{undecidedShards: shards{2}}},
 		{"committed prepared collected", open, verdict{commitTS: testCommitTS, undecidedShards: shards{2}}},

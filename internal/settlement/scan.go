@@ -15,7 +15,7 @@ const batchRecordCount = 32 << 10
 
 // scan merges the unsettled transactions of all shards by start timestamp.
 type scan struct {
-	*calls
+	*Settlement
 	completeThroughTS []keyspace.Timestamp // As in wire.ListUnsettledRequest.
 	// buffers holds, for each shard, the transactions that no batch has taken.
 	buffers map[keyspace.GroupID]*wire.UnsettledPage
@@ -27,7 +27,7 @@ type scan struct {
 // once. The batches are in ascending order of start timestamp, and the next follows the call of resume.
 func (s *Settlement) scanUnsettled(visit func(batch []*evidence, resume func()), done func()) {
 	current := &scan{
-		calls: &s.calls, buffers: map[keyspace.GroupID]*wire.UnsettledPage{}, visit: visit, done: done,
+		Settlement: s, buffers: map[keyspace.GroupID]*wire.UnsettledPage{}, visit: visit, done: done,
 		completeThroughTS: slices.Repeat([]keyspace.Timestamp{math.MaxUint64}, s.config.ShardCount),
 	}
 	// No shard has a lock below its record floor, or can have lost one.
@@ -53,6 +53,7 @@ func (s *scan) fillBuffers() {
 	}, func(shard keyspace.GroupID, response *wire.SettlementResponse) {
 		buffer := s.buffers[shard]
 		buffer.Txns, buffer.NextStartTs = append(buffer.Txns, response.Unsettled.Txns...), response.Unsettled.NextStartTs
+		s.hasDamage = s.hasDamage || response.Unsettled.IsIncomplete
 	}, func() {
 		batch, isLast := s.takeBatch()
 		resume := s.fillBuffers

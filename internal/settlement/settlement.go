@@ -29,22 +29,29 @@ type Config struct {
 	// OracleFloor exceeds every timestamp and read lease of earlier generations, and no timestamp of this one. A deposed
 	// leader that still runs can therefore serve no transaction that a reopened shard accepts.
 	OracleFloor keyspace.Timestamp
+	// AbsentShards may be unable to log an entry. They get no request, and so stay closed until a later run.
+	AbsentShards []keyspace.GroupID
+	// LossyShards may have lost entries, whatever the audit finds.
+	LossyShards []keyspace.GroupID
 }
 
 // Settlement is one run. The caller invokes Seal, Audit and Settle in that order, each after the success of the
 // previous one. A step waits for unreachable shards until Cancel. Its failure ends the run.
 type Settlement struct {
 	calls
-	sealed  map[keyspace.GroupID]*wire.SealedShard
-	isStale map[keyspace.GroupID]bool // A loss of the shard is proven.
-	horizon keyspace.Timestamp        // The highest of any shard.
+	sealed    map[keyspace.GroupID]*wire.SealedShard
+	isStale   map[keyspace.GroupID]bool // A loss of the shard is proven.
+	hasDamage bool                      // A shard could not list all of its commits.
+	horizon   keyspace.Timestamp        // The highest of any shard.
 }
 
 // New returns a run that has sent nothing yet.
 func New(config Config) *Settlement {
 	s := &Settlement{calls: calls{config: config}, sealed: map[keyspace.GroupID]*wire.SealedShard{}, isStale: map[keyspace.GroupID]bool{}}
 	for index := range config.ShardCount {
-		s.shards = append(s.shards, keyspace.GroupID(index+1))
+		if shard := keyspace.GroupID(index + 1); !slices.Contains(config.AbsentShards, shard) {
+			s.shards = append(s.shards, shard)
+		}
 	}
 	return s
 }
@@ -62,7 +69,14 @@ func (s *Settlement) Seal(done func(*wire.Error)) {
 // isBehindHorizon reports whether a replica of shard has once reported a higher record floor than its sealed log has.
 // That proves a loss, and lets the other shards drop the records of the lost transactions.
 func (s *Settlement) isBehindHorizon(shard keyspace.GroupID) bool {
-	return s.sealed[shard].RecordFloor < s.horizon
+	return s.sealed[shard].GetRecordFloor() < s.horizon
+}
+
+// lacksRecords reports whether a commit may be known only to an absent shard or a damaged table.
+func (s *Settlement) lacksRecords() bool { return s.hasDamage || len(s.config.AbsentShards) > 0 }
+
+func (s *Settlement) isLossy(shard keyspace.GroupID) bool {
+	return s.isStale[shard] || slices.Contains(s.config.LossyShards, shard)
 }
 
 // Audit reports what reopening all shards would lose, and changes nothing. It passes every partly applied
@@ -90,6 +104,7 @@ func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditRe
 		resume()
 	}, func() {
 		for _, shard := range s.shards {
+			report.IsIncomplete = report.IsIncomplete || s.isBehindHorizon(shard) || s.lacksRecords()
 			s.isStale[shard] = s.isStale[shard] || s.sealed[shard].IsStale || s.isBehindHorizon(shard)
 			if report.LostAfterTs[shard-1] = s.sealed[shard].LostAfterTs; s.isStale[shard] {
 				report.StaleShards = append(report.StaleShards, shard)
@@ -100,8 +115,11 @@ func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditRe
 }
 
 func (s *Settlement) describePrimary(txn *evidence, closed []keyspace.GroupID) primaryShard {
-	sealed := s.sealed[txn.PrimaryShard]
-	return primaryShard{staysClosed: slices.Contains(closed, txn.PrimaryShard), mayLackRecord: sealed.GetRecordFloor() <= txn.StartTs}
+	shard := txn.PrimaryShard
+	return primaryShard{
+		staysClosed:   slices.Contains(closed, shard),
+		mayLackRecord: s.sealed[shard].GetRecordFloor() <= txn.StartTs && (s.isLossy(shard) || s.isBehindHorizon(shard)),
+	}
 }
 
 // Settle decides the transactions, and reopens all shards but closed. A lock whose primary is on one of those stays
@@ -136,7 +154,9 @@ func (s *Settlement) reopenShards(closed []keyspace.GroupID, done func()) {
 			return nil
 		}
 		reopen := &wire.ReopenRequest{MinStartTs: s.config.OracleFloor}
-		if s.isBehindHorizon(shard) {
+		if s.isLossy(shard) && s.lacksRecords() {
+			reopen.LostOutcomeHorizon = s.config.OracleFloor
+		} else if s.isBehindHorizon(shard) {
 			reopen.LostOutcomeHorizon = s.horizon
 		}
 		return &wire.SettlementRequest{Step: &wire.SettlementRequest_Reopen{Reopen: reopen}}

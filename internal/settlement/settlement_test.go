@@ -20,6 +20,8 @@ type history struct {
 	partialTxns   map[keyspace.Timestamp]*wire.PartialTxn
 	lostAfterTS   map[keyspace.GroupID]keyspace.Timestamp // From the first report after a loss of the shard.
 	isLossy       map[keyspace.GroupID]bool
+	lateShard     keyspace.GroupID   // 0, or the shard that was absent when the loss was accepted.
+	isIncomplete  bool               // As in any report.
 	refusedShards []keyspace.GroupID // The stale shards of the last audit, if it was refused.
 	coverage      map[string]int
 }
@@ -54,6 +56,7 @@ func (h *history) runRecovery(lostCounts map[keyspace.GroupID]int, acceptsLoss b
 	for shard := range lostCounts {
 		h.isLossy[shard] = true
 	}
+	h.lossyShards = slices.Collect(maps.Keys(h.isLossy))
 	s, deadline := h.beginGeneration(lostCounts), h.loop.Now()+maxDuration
 	isDone := h.runSettlement(s, nil, func(report *wire.AuditReport) []keyspace.GroupID {
 		require.Subset(h.t, slices.Collect(maps.Keys(h.isLossy)), report.StaleShards)
@@ -61,6 +64,7 @@ func (h *history) runRecovery(lostCounts map[keyspace.GroupID]int, acceptsLoss b
 		if h.refusedShards = report.StaleShards; acceptsLoss {
 			h.refusedShards = nil
 		}
+		h.isIncomplete = h.isIncomplete || report.IsIncomplete
 		h.coverage["proven loss"] += len(report.StaleShards)
 		for _, partial := range report.PartialTxns {
 			if h.partialTxns[partial.StartTs] == nil {
@@ -95,12 +99,16 @@ func (h *history) readKey(txn *testTxn, shard keyspace.GroupID, ts keyspace.Time
 	return h.callAndWait(&wire.Request{Group: shard, Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: ts, Keys: [][]byte{h.findKey(txn, shard)}}}})
 }
 
+func (h *history) abortTxn(txn *testTxn) *wire.Response {
+	abort := &wire.AbortRequest{StartTs: txn.startTS, Primary: h.findKey(txn, txn.primaryShard)}
+	return h.callAndWait(&wire.Request{Group: txn.primaryShard, Body: &wire.Request_Abort{Abort: abort}})
+}
+
 func (h *history) checkTxn(txn *testTxn) {
 	lacking := slices.DeleteFunc(slices.Clone(txn.participants), func(shard keyspace.GroupID) bool {
 		return h.readKey(txn, shard, h.takeTimestamp(0)).GetRead().Values[0].Found
 	})
-	abort := &wire.AbortRequest{StartTs: txn.startTS, Primary: h.findKey(txn, txn.primaryShard)}
-	response := h.callAndWait(&wire.Request{Group: txn.primaryShard, Body: &wire.Request_Abort{Abort: abort}})
+	response := h.abortTxn(txn)
 	partial, state := h.partialTxns[txn.startTS], response.GetStatus().GetState()
 	label := fmt.Sprintf("txn %+v is absent on shards %v, with response %v and report %v", txn, lacking, response, partial)
 	if txn.isAcknowledged && !h.isLossy[txn.primaryShard] {
@@ -108,7 +116,11 @@ func (h *history) checkTxn(txn *testTxn) {
 	}
 	switch state {
 	case wire.TxnState_COMMITTED:
-		require.ElementsMatch(h.t, lacking, partial.GetLostShards(), label)
+		if partial == nil && slices.Contains(txn.participants, h.lateShard) {
+			require.True(h.t, h.isIncomplete, label) // Only lateShard may have known the commit.
+		} else {
+			require.ElementsMatch(h.t, lacking, partial.GetLostShards(), label)
+		}
 		for _, shard := range lacking {
 			require.True(h.t, h.isLossy[shard], label)
 			require.Greater(h.t, response.GetStatus().CommitTs, h.lostAfterTS[shard], label)
@@ -121,6 +133,7 @@ func (h *history) checkTxn(txn *testTxn) {
 	default:
 		require.Equal(h.t, wire.ErrorCode_TXN_TOO_OLD, response.Error.GetCode(), label)
 		require.True(h.t, h.isLossy[txn.primaryShard], label)
+		require.True(h.t, h.isIncomplete, label)
 		h.coverage[fmt.Sprint("unknown, reported=", partial != nil)]++
 	}
 }
@@ -166,11 +179,38 @@ func TestRandomRecoveriesReportEveryPartialTxn(t *testing.T) {
 	}
 }
 
+// Shard 4 takes no part in the first run, which may accept a loss of shard 1.
+func TestAbsentShardStopsNoOtherAndIsSettledLater(t *testing.T) {
+	for seed := range uint64(50) {
+		h := newHistory(newCluster(t, seed, 4), map[string]int{})
+		h.keepsRequests = true
+		h.runLoad(60)
+		lostCounts := map[keyspace.GroupID]int{}
+		if h.absentShards = []keyspace.GroupID{4}; seed%2 == 0 {
+			lostCounts[1] = 1 + h.loop.Rand().IntN(15)
+		}
+		h.runRecovery(lostCounts, true, time.Minute)
+		h.repeatAllRequests()
+		h.checkOpenShardsCommit(true)
+		states := map[*testTxn]wire.TxnState{}
+		for _, txn := range h.txns {
+			states[txn] = h.abortTxn(txn).GetStatus().GetState()
+		}
+		h.absentShards, h.lateShard = nil, 4
+		h.runRecovery(nil, true, time.Minute)
+		for _, txn := range h.txns {
+			h.checkTxn(txn)
+			require.Contains(t, []wire.TxnState{wire.TxnState_NONE, h.abortTxn(txn).GetStatus().GetState()}, states[txn], "seed %d, txn %+v", seed, txn)
+		}
+	}
+}
+
 func (h *history) checkOpenShardsCommit(acceptsLoss bool) {
 	h.runLoad(10)
 	h.loop.Advance(100 * time.Millisecond)
 	for _, txn := range h.txns[len(h.txns)-10:] {
 		isClosed := !acceptsLoss && slices.ContainsFunc(txn.participants, func(shard keyspace.GroupID) bool { return h.isLossy[shard] })
+		isClosed = isClosed || slices.ContainsFunc(txn.participants, func(shard keyspace.GroupID) bool { return slices.Contains(h.absentShards, shard) })
 		require.Equal(h.t, !isClosed, txn.isAcknowledged, "txn %+v", txn)
 	}
 }

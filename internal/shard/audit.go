@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -22,7 +24,8 @@ func (l *leader) handleListUnsettled(r request, list *wire.ListUnsettledRequest)
 		return
 	}
 	page := new(wire.UnsettledPage)
-	page.NextStartTs = l.store.ScanOutcomes(list.MinStartTs, auditScanBudget, func(outcome mvcc.Outcome) (cost int) {
+	var damage error
+	page.NextStartTs, damage = l.store.ScanOutcomes(list.MinStartTs, auditScanBudget, func(outcome mvcc.Outcome) (cost int) {
 		if !slices.ContainsFunc(outcome.Participants, func(shard keyspace.GroupID) bool {
 			return shard != l.config.Group && outcome.CommitTS > list.CompleteThroughTs[shard-1]
 		}) {
@@ -35,6 +38,7 @@ func (l *leader) handleListUnsettled(r request, list *wire.ListUnsettledRequest)
 		page.Txns = append(page.Txns, txn)
 		return 1 + len(txn.Participants)*auditScanBudget/int(list.PageSize)
 	})
+	page.IsIncomplete = damage != nil || l.HasSkipped()
 	for _, txn := range l.locks.txns {
 		if startTS := txn.prewrite.StartTs; list.MinStartTs <= startTS && startTS < page.NextStartTs {
 			page.Txns = append(page.Txns, &wire.AuditedTxn{
@@ -72,8 +76,9 @@ func (s *Shard) auditRecord(txn *wire.AuditedTxn) *wire.AuditedRecord {
 	if txn.GetPrimaryShard() == s.config.Group {
 		horizon = s.getOutcomeHorizon()
 	}
-	switch record := s.getRecord(txn.GetStartTs()); {
-	case s.skipped.startTSs[txn.GetStartTs()]:
+	var record txnstate.Record
+	switch damage := engine.CatchDamage(func() { record = s.getRecord(txn.GetStartTs()) }); {
+	case damage != nil, s.skipped.startTSs[txn.GetStartTs()]:
 		return &wire.AuditedRecord{State: wire.RecordState_RECORD_UNAVAILABLE}
 	case record.State == wire.TxnState_NONE && txn.GetStartTs() < horizon:
 		return &wire.AuditedRecord{State: wire.RecordState_RECORD_COLLECTED}

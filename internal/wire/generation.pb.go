@@ -568,6 +568,7 @@ type LossReport struct {
 	LastTs          uint64        `protobuf:"varint,3,opt,name=last_ts,json=lastTs,proto3" json:"last_ts,omitempty"`
 	PartialTxnCount uint64        `protobuf:"varint,4,opt,name=partial_txn_count,json=partialTxnCount,proto3" json:"partial_txn_count,omitempty"`
 	PartialTxns     []*PartialTxn `protobuf:"bytes,5,rep,name=partial_txns,json=partialTxns,proto3" json:"partial_txns,omitempty"`
+	IsIncomplete    bool          `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -635,6 +636,13 @@ func (x *LossReport) GetPartialTxns() []*PartialTxn {
 		return x.PartialTxns
 	}
 	return nil
+}
+
+func (x *LossReport) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 type ShardLoss struct {
@@ -790,7 +798,7 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\badd_loss\x18\x02 \x01(\v2\x18.primakv.wire.LossReportH\x00R\aaddLoss\x12\x18\n" +
 	"\x06finish\x18\x03 \x01(\bH\x00R\x06finish\x12\"\n" +
 	"\vacknowledge\x18\x04 \x01(\bH\x00R\vacknowledgeB\b\n" +
-	"\x06change\"\xdf\x01\n" +
+	"\x06change\"\x84\x02\n" +
 	"\n" +
 	"LossReport\x12\x1e\n" +
 	"\n" +
@@ -799,7 +807,8 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2\x17.primakv.wire.ShardLossR\x06shards\x12\x17\n" +
 	"\alast_ts\x18\x03 \x01(\x04R\x06lastTs\x12*\n" +
 	"\x11partial_txn_count\x18\x04 \x01(\x04R\x0fpartialTxnCount\x12;\n" +
-	"\fpartial_txns\x18\x05 \x03(\v2\x18.primakv.wire.PartialTxnR\vpartialTxns\"b\n" +
+	"\fpartial_txns\x18\x05 \x03(\v2\x18.primakv.wire.PartialTxnR\vpartialTxns\x12#\n" +
+	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\"b\n" +
 	"\tShardLoss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tis_proven\x18\x02 \x01(\bR\bisProven\x12\"\n" +

@@ -24,7 +24,7 @@ const (
 type RecordState int32
 
 const (
-	// The record depends on a damaged table.
+	// The shard is absent, or the record depends on a damaged table.
 	RecordState_RECORD_UNAVAILABLE RecordState = 0
 	// The shard's log has never created the record.
 	RecordState_RECORD_MISSING RecordState = 1
@@ -473,7 +473,9 @@ type UnsettledPage struct {
 	// All that start in [min_start_ts, next_start_ts), in ascending order. May be empty.
 	Txns []*AuditedTxn `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
 	// 2^64 - 1 after the last page.
-	NextStartTs   uint64 `protobuf:"varint,2,opt,name=next_start_ts,json=nextStartTs,proto3" json:"next_start_ts,omitempty"`
+	NextStartTs uint64 `protobuf:"varint,2,opt,name=next_start_ts,json=nextStartTs,proto3" json:"next_start_ts,omitempty"`
+	// A damaged table may have hidden commits, but no lock.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *UnsettledPage) GetNextStartTs() uint64 {
 		return x.NextStartTs
 	}
 	return 0
+}
+
+func (x *UnsettledPage) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // AuditedTxn is identified by its first three fields, which every record of it has.
@@ -968,7 +977,9 @@ type AuditReport struct {
 	LastTs          uint64   `protobuf:"varint,3,opt,name=last_ts,json=lastTs,proto3" json:"last_ts,omitempty"`
 	PartialTxnCount uint64   `protobuf:"varint,4,opt,name=partial_txn_count,json=partialTxnCount,proto3" json:"partial_txn_count,omitempty"`
 	// The first 1,000, in ascending order of start_ts.
-	PartialTxns   []*PartialTxn `protobuf:"bytes,5,rep,name=partial_txns,json=partialTxns,proto3" json:"partial_txns,omitempty"`
+	PartialTxns []*PartialTxn `protobuf:"bytes,5,rep,name=partial_txns,json=partialTxns,proto3" json:"partial_txns,omitempty"`
+	// Further transactions may be partly applied, whose remaining records are collected or unavailable.
+	IsIncomplete  bool `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1047,13 @@ func (x *AuditReport) GetPartialTxns() []*PartialTxn {
 		return x.PartialTxns
 	}
 	return nil
+}
+
+func (x *AuditReport) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // PartialTxn is a transaction that is, or may be, applied on only some of its participants.
@@ -1140,10 +1158,11 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x12.\n" +
 	"\x13complete_through_ts\x18\x02 \x03(\x04R\x11completeThroughTs\x12\x1b\n" +
-	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"a\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\x86\x01\n" +
 	"\rUnsettledPage\x12,\n" +
 	"\x04txns\x18\x01 \x03(\v2\x18.primakv.wire.AuditedTxnR\x04txns\x12\"\n" +
-	"\rnext_start_ts\x18\x02 \x01(\x04R\vnextStartTs\"\xab\x01\n" +
+	"\rnext_start_ts\x18\x02 \x01(\x04R\vnextStartTs\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xab\x01\n" +
 	"\n" +
 	"AuditedTxn\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12!\n" +
@@ -1177,13 +1196,14 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\fmin_start_ts\x18\x04 \x01(\x04R\n" +
 	"minStartTs\x120\n" +
 	"\x14lost_outcome_horizon\x18\x05 \x01(\x04R\x12lostOutcomeHorizon\x12\x19\n" +
-	"\bis_stale\x18\x06 \x01(\bR\aisStale\"\xd6\x01\n" +
+	"\bis_stale\x18\x06 \x01(\bR\aisStale\"\xfb\x01\n" +
 	"\vAuditReport\x12!\n" +
 	"\fstale_shards\x18\x01 \x03(\rR\vstaleShards\x12\"\n" +
 	"\rlost_after_ts\x18\x02 \x03(\x04R\vlostAfterTs\x12\x17\n" +
 	"\alast_ts\x18\x03 \x01(\x04R\x06lastTs\x12*\n" +
 	"\x11partial_txn_count\x18\x04 \x01(\x04R\x0fpartialTxnCount\x12;\n" +
-	"\fpartial_txns\x18\x05 \x03(\v2\x18.primakv.wire.PartialTxnR\vpartialTxns\"\x89\x01\n" +
+	"\fpartial_txns\x18\x05 \x03(\v2\x18.primakv.wire.PartialTxnR\vpartialTxns\x12#\n" +
+	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\"\x89\x01\n" +
 	"\n" +
 	"PartialTxn\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +

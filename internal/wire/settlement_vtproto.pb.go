@@ -178,6 +178,7 @@ func (m *UnsettledPage) CloneVT() *UnsettledPage {
 	}
 	r := new(UnsettledPage)
 	r.NextStartTs = m.NextStartTs
+	r.IsIncomplete = m.IsIncomplete
 	if rhs := m.Txns; rhs != nil {
 		tmpContainer := make([]*AuditedTxn, len(rhs))
 		for k, v := range rhs {
@@ -352,6 +353,7 @@ func (m *AuditReport) CloneVT() *AuditReport {
 	r := new(AuditReport)
 	r.LastTs = m.LastTs
 	r.PartialTxnCount = m.PartialTxnCount
+	r.IsIncomplete = m.IsIncomplete
 	if rhs := m.StaleShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -804,6 +806,16 @@ func (m *UnsettledPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.NextStartTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextStartTs))
 		i--
@@ -1246,6 +1258,16 @@ func (m *AuditReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.PartialTxns) > 0 {
 		for iNdEx := len(m.PartialTxns) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PartialTxns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1567,6 +1589,9 @@ func (m *UnsettledPage) SizeVT() (n int) {
 	if m.NextStartTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextStartTs))
 	}
+	if m.IsIncomplete {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1746,6 +1771,9 @@ func (m *AuditReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsIncomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2658,6 +2686,26 @@ func (m *UnsettledPage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3779,6 +3827,26 @@ func (m *AuditReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4919,6 +4987,26 @@ func (m *UnsettledPage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6040,6 +6128,26 @@ func (m *AuditReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,6 +94,7 @@ func (s *simulation) loseQuorum() {
 }
 
 func TestAcceptedDataLossReportsEveryPartialTxn(t *testing.T) {
+	t.Parallel()
 	coverage := Coverage{}
 	for seed := range *recoverSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -168,8 +169,12 @@ func (s *simulation) checkLedger(t *testing.T, written *ledger, coverage Coverag
 				coverage["partly applied and reported"]++
 			}
 		case isPartial:
+			require.True(t, slices.ContainsFunc(reports, (*wire.LossReport).GetIsIncomplete), label)
 			require.Less(t, s.settings.versionRetention, 10*time.Second, "%s, but a secondary must have had its record", label)
 			coverage["partly applied, with all records lost or collected"]++
+		}
+		if outcomes[index].State != coordinator.Committed {
+			absentShards = []keyspace.GroupID{keyspace.LocateKey(txn.id.Primary, s.settings.shardCount)} // It lacks the commit.
 		}
 		for _, shard := range absentShards {
 			require.True(t, txn.commitTS == 0 || isLossReported(reports, shard, txn.commitTS), label)
@@ -181,4 +186,49 @@ func isLossReported(reports []*wire.LossReport, shard keyspace.GroupID, commitTS
 	return slices.ContainsFunc(reports, func(report *wire.LossReport) bool {
 		return commitTS <= report.LastTs && slices.ContainsFunc(report.Shards, func(loss *wire.ShardLoss) bool { return loss.Shard == shard && loss.LostAfterTs < commitTS })
 	})
+}
+
+// Both remaining replicas of shard 1 are unreadable for a while.
+func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
+	s := newSimulation(1, nil)
+	s.settings.startsWithTwoNodes, s.settings.nodeCount, s.settings.shardCount, s.settings.memoryLimit = false, 3, 2, 16<<10
+	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
+	require.NoError(t, s.createCluster())
+	writer := s.startClient()
+	writer.Post(writer.writeUncheckedKeys)
+	s.scheduler.Advance(5 * time.Second)
+	writer.kill(true)
+	checkpoints := s.listCheckpoints(1)
+	for _, c := range checkpoints {
+		c.machine.killProcess()
+		c.machine.disk.engine.CorruptRange(c.space, []byte{1}, []byte{0xff})
+	}
+	s.machines[0].isLost = true
+	for _, m := range s.machines[1:] {
+		m.start()
+		m.scrubPeriodically()
+	}
+	s.scheduler.Advance(5 * time.Second)
+	pingShard := func(shard keyspace.GroupID) (failure *wire.Error) {
+		s.runUntilDone(func(done func()) {
+			s.operator.router.Call(&wire.Request{Group: shard, Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}}, operatorTimeout, func(response *wire.Response) {
+				failure = response.Error
+				done()
+			})
+		})
+		return failure
+	}
+
+	_, err := s.recoverCluster(generation.Config{}, s.machines[0])
+	require.Nil(t, pingShard(2), "recover: %v", err)
+	require.NotNil(t, pingShard(1))
+	require.ErrorContains(t, err, "damaged tables keep shard 1 closed")
+
+	for _, c := range checkpoints {
+		c.machine.disk.engine.EndCorruption(c.space)
+	}
+	s.scheduler.Advance(30 * time.Second)
+	_, err = s.recoverCluster(generation.Config{})
+	require.NoError(t, err, s.describeReplicas())
+	require.NoError(t, s.commitFinalTxn())
 }

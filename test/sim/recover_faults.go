@@ -53,7 +53,8 @@ func (r *recoverCommand) startRun() {
 			r.result = &result
 		} else if !errors.As(err, new(*generation.DataLossError)) {
 			s.coverage["recover: failed or was killed"]++
-			s.scheduler.After(drawDuration(s.scheduler.Rand(), 500*time.Millisecond), r.startRun)
+			// A damaged shard needs seconds for its repair, which each run interrupts.
+			s.scheduler.After(drawDuration(s.scheduler.Rand(), recoverDelay>>s.scheduler.Rand().IntN(6)), r.startRun)
 		}
 	}
 	c.Post(func() { generation.Recover(config, endRun) })
@@ -94,5 +95,9 @@ func (s *simulation) finishRecoverCommand() error {
 	if s.recoverCommand == nil {
 		return nil
 	}
-	return s.recoverCommand.wait()
+	err := s.recoverCommand.wait()
+	if err != nil && s.restoreLastCopies() {
+		err = s.recoverCommand.wait()
+	}
+	return err
 }
