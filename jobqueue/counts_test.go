@@ -12,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/queue/layout"
 	"github.com/primakv/primakv/jobqueue"
 	"github.com/primakv/primakv/primakvtest"
+	"github.com/primakv/primakv/test/legacyqueue"
 )
 
 func startQueue(t *testing.T) fixture {
@@ -150,4 +151,14 @@ func TestCountsRefuseALaterLayoutVersion(t *testing.T) {
 	require.ErrorIs(t, err, jobqueue.ErrCorrupt)
 	_, _, err = f.claim(0, epoch)
 	require.ErrorIs(t, err, jobqueue.ErrCorrupt)
+}
+
+func TestDuplicateInSeveralPartitionsIsCountedOnce(t *testing.T) {
+	f := startQueue(t)
+	job := jobqueue.Job{ID: jobqueue.ID{15: 11}, Tenant: tenant}
+	for _, partition := range []int{0, 3, 11} {
+		require.NoError(t, f.update(func(txn *primakv.Txn) error { return legacyqueue.Enqueue(txn, f.prefix, job, partition) }))
+	}
+	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1}, f.readCounts())
+	require.Equal(t, job.ID, f.startWorkers(1)().ID)
 }

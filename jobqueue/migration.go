@@ -24,8 +24,8 @@ const (
 	claimStepCount     = 1
 	migrationStepCount = 2
 
-	// migrationBatchSize bounds the job records, of up to 1 MiB each, that one transaction reads.
-	migrationBatchSize   = 64
+	// migrationBatchSize entries or counters of the longest tenants fit one transaction.
+	migrationBatchSize   = 512
 	migrationConcurrency = 8
 )
 
@@ -38,12 +38,16 @@ func (q *Queue) Migrate(ctx context.Context, client *primakv.Client) error {
 
 func (q *Queue) runMigration(ctx context.Context, client *primakv.Client, targetStepCount int) error {
 	steps := [migrationStepCount]func(context.Context, *primakv.Client) error{q.storeLegacyPartitionCounts, q.replaceLegacyCounters}
-	for {
+	for hasRunStep := false; ; hasRunStep = true {
 		// A restore accepts only an empty cluster, so none can add legacy keys behind the steps once hasJobs is true.
 		stepCount, hasJobs := 0, false
 		err := client.View(ctx, func(txn *primakv.Txn) (err error) {
 			if stepCount, err = q.readFinishedStepCount(ctx, txn); stepCount == migrationStepCount {
-				q.getCluster(client).migratedTS.CompareAndSwap(0, txn.ID().StartTS)
+				migratedTS := uint64(1)
+				if hasRunStep {
+					migratedTS = txn.ID().StartTS
+				}
+				q.getCluster(client).migratedTS.CompareAndSwap(0, migratedTS)
 			}
 			hasJobs = stepCount > 0
 			for _, isLegacy := range []bool{false, true} {
@@ -186,6 +190,7 @@ func (q *Queue) replaceLegacyCounters(ctx context.Context, client *primakv.Clien
 // operation changes that difference. It also runs upgradeEntries on the entries that can be stale.
 func (q *Queue) recountEntries(ctx context.Context, client *primakv.Client, snapshot *primakv.Txn) (differences map[string]Counts, err error) {
 	differences = map[string]Counts{}
+	isPartitioned, firstPartitions := map[string]bool{}, map[layout.LegacySuffix]int{}
 	addDifference := func(tenant string, state State, delta int64) {
 		if counts := differences[tenant]; state != 0 {
 			counts[state] += delta
@@ -195,6 +200,7 @@ func (q *Queue) recountEntries(ctx context.Context, client *primakv.Client, snap
 	for _, isLegacy := range []bool{false, true} {
 		if err := q.scanCounters(ctx, snapshot, isLegacy, func(counter layout.Counter, value int64) bool {
 			addDifference(counter.Tenant, counter.State, -value)
+			isPartitioned[counter.Tenant] = isPartitioned[counter.Tenant] || counter.Partition > 0
 			return true
 		}); err != nil {
 			return nil, err
@@ -222,6 +228,11 @@ func (q *Queue) recountEntries(ctx context.Context, client *primakv.Client, snap
 			if addDifference(entry.Tenant, state, 1); entry.IsVersion1 || state == Running {
 				batch = append(batch, pair.Key)
 			}
+			if state == Ready && isPartitioned[entry.Tenant] {
+				if err := q.removeRepeatedEntry(ctx, client, entry, firstPartitions); err != nil {
+					return nil, cmp.Or(upgrades.Wait(), err)
+				}
+			}
 			if len(batch) == migrationBatchSize {
 				startUpgrade(batch)
 				batch = nil
@@ -236,6 +247,27 @@ func (q *Queue) recountEntries(ctx context.Context, client *primakv.Client, snap
 	return differences, nil
 }
 
+// removeRepeatedEntry removes a Ready entry if an earlier partition has an equal one, as after a duplicate Enqueue under
+// another partition count. The job's record contradicts neither. firstPartitions holds the entries of earlier calls.
+func (q *Queue) removeRepeatedEntry(ctx context.Context, client *primakv.Client, entry layout.StoredEntry, firstPartitions map[layout.LegacySuffix]int) error {
+	suffix := entry.Key[len(q.keys.AppendPartition(nil, Ready, entry.Tenant, entry.Partition)):]
+	if len(suffix) != len(layout.LegacySuffix{}) {
+		return nil
+	}
+	first, isRepeated := firstPartitions[layout.LegacySuffix(suffix)]
+	if !isRepeated || first == entry.Partition {
+		firstPartitions[layout.LegacySuffix(suffix)] = entry.Partition
+		return nil
+	}
+	return client.Update(ctx, func(txn *primakv.Txn) error {
+		values, err := txn.BatchGet(ctx, [][]byte{entry.Key, append(q.keys.AppendPartition(nil, Ready, entry.Tenant, first), suffix...)})
+		if err != nil || values[0] == nil || values[1] == nil {
+			return err
+		}
+		return q.moveEntry(ctx, txn, entry, Entry{}, 0)
+	})
+}
+
 // upgradeEntries removes the stale entries among keys, and gives the others the current version, so that a rerun skips them.
 func (q *Queue) upgradeEntries(ctx context.Context, txn Txn, state State, keys [][]byte) error {
 	values, err := txn.BatchGet(ctx, keys)
@@ -248,10 +280,16 @@ func (q *Queue) upgradeEntries(ctx context.Context, txn Txn, state State, keys [
 			entries = append(entries, entry)
 		}
 	}
-	valid, err := q.readIndexedJobs(ctx, txn, entries, time.Now())
-	for _, indexed := range valid {
-		if entry := indexed.entry; entry.IsVersion1 {
-			err = cmp.Or(err, txn.Put(entry.Key, layout.AppendEntryValue(nil, entry.Entry, len(indexed.job.Payload))))
+	// Each read expects the payloads of the previous one, and takes as many as a batch of claims would.
+	for largestSize := primakv.MaxValueSize; len(entries) > 0 && err == nil; {
+		readCount := min(len(entries), maxBatchPayloadSize/largestSize)
+		var valid []indexedJob
+		valid, err = q.readIndexedJobs(ctx, txn, entries[:readCount], time.Now())
+		entries, largestSize = entries[readCount:], 1
+		for _, indexed := range valid {
+			if largestSize = max(largestSize, len(indexed.job.Payload)); indexed.entry.IsVersion1 {
+				err = cmp.Or(err, txn.Put(indexed.entry.Key, layout.AppendEntryValue(nil, indexed.entry.Entry, len(indexed.job.Payload))))
+			}
 		}
 	}
 	return err

@@ -33,7 +33,7 @@ type clusterState struct {
 	tasks          taskTable
 	probeSemaphore *semaphore.Weighted
 	passedHeads    passedHeadTable
-	migratedTS     atomic.Uint64 // A snapshot that has the marker of a finished migration, or 0.
+	migratedTS     atomic.Uint64 // 0, or the snapshot from which GetCounts expects the marker of a finished migration.
 	// countExpiries maps a tenant to the time.Time until which storeCountInTxn assumes that its configured count is stored.
 	countExpiries sync.Map
 }
@@ -109,17 +109,20 @@ func (q *Queue) startRefresh(client *primakv.Client, tenant string) {
 	}
 }
 
-// waitForCatalog returns nil once a load has succeeded.
+// waitForCatalog returns nil only if the catalog is current. A load that has waited for a lock may be too old for that.
 func (q *Queue) waitForCatalog(ctx context.Context, txn Txn) (err error) {
-	switch client := getClient(txn); {
-	case q.getCluster(client).catalog.IsCurrent(time.Now()):
+	client := getClient(txn)
+	counts := &q.getCluster(client).catalog
+	switch {
+	case counts.IsCurrent(time.Now()):
+		return nil
 	case client != nil:
 		err = q.startLoad(client).wait(ctx, time.Now().Add(taskWaitTimeout))
 	default:
 		_, err = q.loadCatalog(ctx, txn)
 	}
-	if err != nil {
-		return fmt.Errorf("read of the partition counts of queue %q: %w", q.config.Prefix, err)
+	if err != nil || !counts.IsCurrent(time.Now()) {
+		return fmt.Errorf("read of the partition counts of queue %q: %w", q.config.Prefix, cmp.Or(err, errTaskPending))
 	}
 	return nil
 }

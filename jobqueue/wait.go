@@ -41,7 +41,9 @@ func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant
 		if claimed = call.renewAgedLeases(graceCtx, claimed); len(claimed) > 0 {
 			return claimed, nil
 		}
-		if err = errors.Join(ctx.Err(), err); err == nil {
+		if err != nil {
+			err = errors.Join(ctx.Err(), err)
+		} else if err = ctx.Err(); err == nil {
 			partition, err = q.waitForJob(ctx, client, tenant)
 		}
 		if err != nil {

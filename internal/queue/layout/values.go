@@ -175,15 +175,19 @@ func AppendEntryValue(buffer []byte, entry Entry, payloadSize int) []byte {
 // StoredEntry is an index entry with its key.
 type StoredEntry struct {
 	Entry
-	Key []byte
+	Key       []byte
+	Partition int
 	// IsVersion1 means that a duplicate Enqueue, which the first release accepted, may have replaced the job record since.
 	IsVersion1  bool
 	PayloadSize int // 0 if the entry does not hold it.
 }
 
+// LegacySuffix follows the prefix of its partition in the key of a Ready entry that has no SEQUENCE.
+type LegacySuffix [minEntrySuffixSize]byte
+
 // DecodeEntry decodes a pair whose key starts with IndexPrefix(state).
 func (k Keys) DecodeEntry(state State, key, value []byte) (StoredEntry, bool) {
-	_, keyTenant, suffix, ok := cutTag(key[len(k)+len("{k"):])
+	partition, keyTenant, suffix, ok := cutTag(key[len(k)+len("{k"):])
 	if !ok || len(suffix) != minEntrySuffixSize && (state != Ready || len(suffix) != maxEntrySuffixSize) {
 		return StoredEntry{}, false
 	}
@@ -195,5 +199,5 @@ func (k Keys) DecodeEntry(state State, key, value []byte) (StoredEntry, bool) {
 	if state == Ready {
 		tenant = keyTenant
 	}
-	return StoredEntry{Entry{state, decodeTime(suffix), ID(suffix[len(suffix)-len(ID{}):]), string(tenant)}, key, !hasHeader, payloadSize}, true
+	return StoredEntry{Entry{state, decodeTime(suffix), ID(suffix[len(suffix)-len(ID{}):]), string(tenant)}, key, partition, !hasHeader, payloadSize}, true
 }
