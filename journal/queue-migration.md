@@ -47,10 +47,19 @@ machine. One run each. Afterward, the counts of all tenants equalled the job rec
 
 The first batch size was chosen to bound the memory for payloads of 1 MiB, and was the main cost. Sizing the reads within a transaction does that instead, except for one read after payloads have grown.
 
+`bench jobqueue --rate 2000 --duration 12s`, three alternating runs on the same overloaded CPUs, verification included:
+
+| | client CPU per transaction, µs | commits | scans | keys read |
+| --- | --- | --- | --- | --- |
+| before | 220; 231; 235 | 28,176; 28,179; 28,189 | 55,974; 55,324; 55,345 | 155,737; 152,672; 152,582 |
+| after | 242; 234; 241 | 28,187; 28,214; 28,185 | 55,606; 56,228; 54,392 | 299,259; 303,390; 285,134 |
+
+The verification calls `GetCounts` for 30,000 tenants, which now reads 5 more keys in the same requests: the marker and the legacy counters.
+
 ## Wrong guesses
 
 - Checking each entry against its record seemed to find all duplicates. One under another partition count leaves two entries that both agree with the record.
-- `GetCounts` first read the marker only in snapshots after its process had seen it. The benchmark's verification begins its transactions earlier, and sent 7,000 more scans.
+- `GetCounts` first read the marker only in snapshots after its process had seen it. After `Begin`, a new process would then have scanned all shards of a migrated queue. A difference of 7,000 scans in one benchmark run pointed to that, but was noise.
 
 ## Limits
 
