@@ -132,10 +132,10 @@ type BeginRequest struct {
 	// round. The default is a random key, which is not written.
 	Primary      string `protobuf:"bytes,1,opt,name=primary,proto3" json:"primary,omitempty"`
 	PrimaryBytes []byte `protobuf:"bytes,2,opt,name=primary_bytes,json=primaryBytes,proto3" json:"primary_bytes,omitempty"`
-	// The primakv-retry-token of the previous attempt's ABORTED error. Begin then waits for a turn on the
-	// key that conflicted, or else for a random delay. A turn lasts until Commit, or for 100 ms.
+	// The primakv-retry-token of the previous attempt's ABORTED error. Begin then waits behind older transactions
+	// on the keys of that attempt, or else for a random delay. Commit, Abort or a timeout releases the keys.
 	RetryToken string `protobuf:"bytes,3,opt,name=retry_token,json=retryToken,proto3" json:"retry_token,omitempty"`
-	// Without a retry_token, waits for a turn on primary, which is then required. On a key that is known to
+	// Without a retry_token, waits in the same way for primary, which is then required. On a key that is known to
 	// be contended, this saves the attempt that would be aborted.
 	WaitForTurn   bool `protobuf:"varint,4,opt,name=wait_for_turn,json=waitForTurn,proto3" json:"wait_for_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
