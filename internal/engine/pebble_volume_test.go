@@ -64,7 +64,8 @@ func TestCompactionThatDoesNotFitFailsAlone(t *testing.T) {
 	go func() { ended <- engine.db.Compact(t.Context(), space.start, space.end, false) }() // It may wait behind an automatic one.
 	require.Eventually(t, engine.scheduler.hasLastFailed.Load, time.Minute, time.Millisecond)
 	disk.SetCapacity(2 * smallDiskSize)
-	<-ended
+	err := <-ended
+	require.True(t, err == nil || lacksCompactionSpace(err), "%v", err)
 	require.Eventually(t, func() bool { return engine.db.Compact(t.Context(), space.start, space.end, false) == nil }, time.Minute, time.Millisecond)
 	for index := range smallDiskKeyCount {
 		_, found := engine.Space(1).Get(formatReclaimKey(index), nil)

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrInvalidConfig matches the errors of Start for a Config that no retry can make usable.

@@ -59,7 +59,7 @@ func TestQueueDrainsAfterARestartAtZeroFreeBytes(t *testing.T) {
 			node.stop(syscall.SIGKILL)
 			path := filepath.Join(directories[index], "other")
 			require.ErrorIs(t, os.WriteFile(path, make([]byte, diskSize), 0o600), syscall.ENOSPC)
-			defer os.Remove(path) //nolint:gocritic // All disks stay full until the end of the function.
+			defer os.Remove(path) // All disks stay full until the end of the function.
 		}
 		startNodes()
 		cli.requireFailure(exitDiskFull, "disk full", "put", "new", "value")
