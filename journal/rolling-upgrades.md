@@ -39,8 +39,8 @@ reflection all others. A test puts an unknown field or enum value at every posit
 | a log record at a restart, by reflection | 1,576 ns |
 | the same with a hand-written method | 151 ns |
 
-`BenchmarkWrite` could not resolve the cost. Alternating runs took 8.3, 9.4 and 14.7 µs without the follower's check, and 7.6, 12.6 and
-12.2 µs with it, with 16 allocations in both.
+`BenchmarkWrite` could not resolve the cost. Alternating runs took 8.3, 9.4, 14.7 and 13.2 µs without the follower's check, and 7.6, 12.6, 12.2 and
+11.6 µs with it, with 16 allocations in both.
 
 The whole node stops, as after a failed sync. Treating the replica as damaged would start a repair, whose copy has the same content.
 A reserved number marks a retired field, so the `.proto` files remain the only list.

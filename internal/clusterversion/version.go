@@ -17,8 +17,9 @@ type Version = uint32
 const (
 	// Base is the first version that nodes negotiate. A log, a checkpoint or a cluster map that names no version has it.
 	Base Version = 4
-	// Oldest is the lowest version at which this binary can run, and Latest the highest.
+	// Oldest is the lowest version at which this binary can run.
 	Oldest = Base
+	// Latest is the highest such version.
 	Latest = 4 + testVersionCount
 )
 

@@ -21,18 +21,18 @@ func (c *cluster) selectBinary(latest clusterversion.Version) {
 	c.config.Upgrade.Versions = clusterversion.Range{Oldest: oldVersion, Latest: latest}
 }
 
-func (c *cluster) replaceBinaries(latest clusterversion.Version, numbers ...int) {
-	c.selectBinary(latest)
+func (c *cluster) upgradeNodes(numbers ...int) {
+	c.selectBinary(newVersion)
 	for _, number := range numbers {
 		c.restartNode(number)
-		c.waitForStatus(func(status *wire.ClusterStatus) bool { return status.Nodes[number-1].Version.GetLatest() == latest })
+		c.waitForStatus(func(status *wire.ClusterStatus) bool { return status.Nodes[number-1].Version.GetLatest() == newVersion })
 		c.waitUntilReady()
 	}
 }
 
 func startUpgradedCluster(t *testing.T) *cluster {
 	c := startCluster(t, 3, 2, Config{})
-	c.replaceBinaries(newVersion, 1, 2, 3)
+	c.upgradeNodes(1, 2, 3)
 	return c
 }
 
@@ -66,11 +66,11 @@ func (c *cluster) findMetadataFollower() int { return int(c.getStatus().Metadata
 func TestFinalizationNeedsEveryNode(t *testing.T) {
 	c := startCluster(t, 3, 2, Config{})
 	require.Empty(t, c.getStatus().Upgrade.NextStep)
-	c.replaceBinaries(newVersion, 1, 2)
+	c.upgradeNodes(1, 2)
 	require.Contains(t, c.getStatus().Upgrade.NextStep, "restart host0003:7400 with a release that supports versions 4 to 5")
 	require.Contains(t, c.beginFinalization().GetMessage(), "restart host0003:7400")
 
-	c.replaceBinaries(newVersion, 3)
+	c.upgradeNodes(3)
 	require.Contains(t, c.getStatus().Upgrade.NextStep, "run `primakv upgrade finalize`")
 	stopped := c.stopNode(3)
 	c.waitForStatus(func(status *wire.ClusterStatus) bool { return !status.Nodes[2].Live && !status.AwaitsReports })
@@ -102,7 +102,7 @@ func TestRollbackAndJoinDuringFinalizationSeeNoNewFormat(t *testing.T) {
 	require.Contains(t, upgrade.NextStep, "restart "+getAddress(number))
 	require.True(t, c.hasVersionOnAllReplicas(oldVersion))
 
-	c.replaceBinaries(newVersion, number)
+	c.upgradeNodes(number)
 	c.waitUntilFinalized()
 }
 
