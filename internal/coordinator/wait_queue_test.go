@@ -144,3 +144,18 @@ func TestFirstReadOfAHolderPrefetchesItsOtherKeys(t *testing.T) {
 	require.Equal(t, "own", readKey(key2))
 	require.Equal(t, [][]byte{key1, key2}, second.ExportReadSet().Keys, "an unused value is not validated")
 }
+
+func TestHolderReadsEarlyOnlyWithoutPrefetch(t *testing.T) {
+	for _, prefetchKeys := range [][][]byte{{key1}, {key1, makeKey(1, "other")}} {
+		h := newHarness(t)
+		txn, err := h.coordinator.BeginLazily(Options{UsesRetry: true, Retry: RetryState{Attempt: 1, prefetchKeys: prefetchKeys}})
+		require.NoError(t, err)
+		txn.queue.priority = 1
+		read, err := txn.NewRead([][]byte{key1})
+		require.NoError(t, err)
+		read.Fetch(h.newResult().set)
+		sent := h.expectSent("read@1")[0].GetRead()
+		require.Equal(t, prefetchKeys, sent.Keys)
+		require.Equal(t, len(prefetchKeys) == 1, sent.Ts == 0)
+	}
+}
