@@ -18,7 +18,7 @@ import (
 
 // This file lets a Commit detect each read whose token it lacks. The read that begins a transaction is recorded in its
 // primary key, so a transaction of one call needs no further request and no memory. Any other read is registered
-// with the leader of that key.
+// on the shard of that key.
 
 // drawnTagSize is the size of a result of drawPrimary in braces.
 const drawnTagSize = drawnPrimarySize + len("{}")

@@ -114,7 +114,9 @@ func TestLeaderChangeBetweenTwoReadsHidesNeither(t *testing.T) {
 	node := api.NewGatewayClient(http.DefaultClient, "http://"+cluster.Endpoints()[0])
 	h := &harness{t: t, nodes: []api.GatewayClient{node, node, node}}
 	var txns []string
+	var validReads []*api.ReadResponse
 	for range 30 {
+		validReads = append(validReads, h.read(h.begin(), "unchanged"), h.read("", "unchanged"))
 		txns = append(txns, h.read(h.begin(), "stale").Txn)
 	}
 	h.write(newPut("stale", ""))
@@ -124,6 +126,10 @@ func TestLeaderChangeBetweenTwoReadsHidesNeither(t *testing.T) {
 		tokens := [][]byte{h.read(txn, "unchanged").ReadToken}
 		_, err := h.commit(&api.CommitRequest{Txn: txn, ReadTokens: tokens, Mutations: []*api.Mutation{newPut(fmt.Sprint(index), "")}})
 		requireCode(t, connect.CodeAborted, err)
+	}
+	for index, read := range validReads {
+		_, err := h.commit(&api.CommitRequest{Txn: read.Txn, ReadTokens: [][]byte{read.ReadToken}, Mutations: []*api.Mutation{newPut(fmt.Sprint(index), "")}})
+		require.NoError(t, err, "a commit with all of its tokens outlasts the leader")
 	}
 	h.write(newPut("later", ""))
 }

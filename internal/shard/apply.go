@@ -106,6 +106,8 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 		}
 	case command.SettledTxn != nil:
 		s.applySettledTxn(command.SettledTxn)
+	case command.RegisteredRead != nil:
+		s.applyRegisteredRead(command.RegisteredRead, origin)
 	case command.IdleTimes != nil:
 		s.applyIdleTimes(command.IdleTimes)
 	case command.LeaseEnd != 0:

@@ -31,8 +31,8 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 	current.ApplicationWriteTs = max(current.ApplicationWriteTs, watermarks.GetApplicationWriteTs())
 	current.LegacyRecoveryFence = max(current.LegacyRecoveryFence, watermarks.GetLegacyRecoveryFence())
 	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
-	if s.leader != nil && current.SafePoint > 0 {
-		s.leader.registeredReads.ExpireThrough(current.SafePoint - 1)
+	if current.SafePoint > 0 {
+		s.registeredReads.ExpireThrough(current.SafePoint - 1)
 	}
 	s.store.SetSafePoint(s.getRecordFloor())
 	s.store.DropOutcomes(current.Horizon, s.lateAborts.expire(current.OutcomeHorizon))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
-	"github.com/primakv/primakv/internal/shard/readregistry"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -60,14 +59,12 @@ type leader struct {
 	smallRequestCount int
 	isSweepScheduled  bool
 	primaryLatency    time.Duration // Of the latest answer to a query of resolve.
-	registeredReads   *readregistry.Registry
 }
 
 // StartLeading implements multiraft.StateMachine.
 func (s *Shard) StartLeading() {
 	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable(), activeWaiters: map[*request]struct{}{}}
 	l.intents.conditionKeys = map[string]bool{}
-	l.registeredReads = readregistry.New(s.config.Budgets.registeredReads, s.leaseEnd)
 	s.leader = l
 	for _, txn := range s.locks.txns {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
@@ -103,7 +100,6 @@ func (s *Shard) StopLeading() {
 		unanswered = append(unanswered, entry.Waiters...)
 	}
 	l.refundWatchMemory()
-	l.registeredReads.Close()
 	l.setWaiterUsages([waiterClassCount]int64{})
 	failure := s.newStepDownError()
 	s.admissions.releaseAll(failure)

@@ -71,7 +71,9 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	})
 	if s.leader != nil && isPrimary {
 		s.counters.countOutcome(isCommitted)
-		s.leader.registeredReads.Remove(id.StartTS)
+	}
+	if isPrimary {
+		s.registeredReads.Remove(id.StartTS)
 	}
 	if s.leader != nil {
 		s.leader.cancelAdmission(id.StartTS)

@@ -7,20 +7,27 @@ import (
 )
 
 // handleRegistryRead registers or lists the read tokens of a gateway transaction.
-//
-// The lease must cover read.Ts. A deposed leader therefore registers nothing above the end of the earlier
-// terms' leases, which is the floor of its successor's registry.
 func (l *leader) handleRegistryRead(r request, read *wire.ReadRequest) {
 	if !l.tryStartRead(r, read.Ts, read.Ts) {
 		return
 	}
-	response := new(wire.ReadResponse)
 	if token := read.RegisteredToken; token != nil {
-		l.registeredReads.Add(read.Ts, readregistry.Token{Hash: token.Hash, Content: token.Content})
-	} else {
-		response.RegisteredTokens = l.registeredReads.ListContents(read.Ts)
+		l.propose(&wire.ShardCommand{RegisteredRead: &wire.RegisteredRead{StartTs: read.Ts, TokenHash: token.Hash}}, r)
+		return
 	}
-	r.Reply(&wire.Response{Body: &wire.Response_Read{Read: response}})
+	r.Reply(&wire.Response{Body: &wire.Response_Read{Read: &wire.ReadResponse{RegisteredTokens: l.registeredReads.ListContents(read.Ts)}}})
+}
+
+// applyRegisteredRead gives every replica the hash of a token, so that any later leader can accept a commit that has
+// all of its tokens. Only the proposer has the content, with which it can also complete a commit that omits one.
+func (s *Shard) applyRegisteredRead(read *wire.RegisteredRead, origin *request) {
+	s.maxRegisteredTS = max(s.maxRegisteredTS, read.StartTs)
+	if origin == nil {
+		s.registeredReads.Add(read.StartTs, readregistry.Token{Hash: read.TokenHash})
+		return
+	}
+	s.registeredReads.Add(read.StartTs, readregistry.Token{Hash: read.TokenHash, Content: origin.Request.GetRead().RegisteredToken.Content})
+	origin.Reply(&wire.Response{Body: &wire.Response_Read{Read: new(wire.ReadResponse)}})
 }
 
 // checkRegisteredReads refuses prewrite, whose transaction is undecided, unless its sender validates every registered read.
@@ -39,6 +46,6 @@ func (l *leader) checkRegisteredReads(prewrite *wire.PrewriteRequest) *wire.Erro
 		return rpc.Errorf(wire.ErrorCode_READS_OMITTED, "txn %d has registered other reads", prewrite.StartTs)
 	default: // The sender then asks for the abort, and reports the primary's answer.
 		return rpc.Errorf(wire.ErrorCode_TXN_ABORTED, "the leader cannot confirm that txn %d has sent all of its read tokens: "+
-			"the transaction precedes a leader change, or the leader had no memory for them", prewrite.StartTs)
+			"one is missing, or the leader has restarted or had no memory for them", prewrite.StartTs)
 	}
 }

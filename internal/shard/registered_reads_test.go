@@ -49,18 +49,34 @@ func TestRepeatedPrewriteWithFewerReadsIsRefused(t *testing.T) {
 	require.Equal(t, wire.ErrorCode_TXN_ABORTED, h.prewriteWithReads(10, 1))
 }
 
-func TestNewLeaderTrustsItsRegistryOnlyAboveTheEarlierLeases(t *testing.T) {
+func TestLeaderThatStartsFromACheckpointTrustsOnlyLaterRegistrations(t *testing.T) {
 	h := newHarness(t)
 	h.registerRead(10, 1)
-	h.isPaused = true // A deposed leader can apply no further lease.
+	h.isPaused = true // A deposed leader can apply no further entry.
+	require.Nil(t, h.registerRead(20, 1))
 	require.Nil(t, h.registerRead(h.leader.leaseEnd+1, 1))
 
 	laterTS := h.electLeader()
 	require.Nil(t, h.registerRead(10, 2).Error)
 	require.Equal(t, wire.ErrorCode_TXN_ABORTED, h.prewriteWithReads(10, 2))
 	require.Equal(t, wire.ErrorCode_TXN_ABORTED, h.prewriteWithReads(10))
+	require.Zero(t, h.prewriteWithReads(20))
 	h.registerRead(laterTS, 2)
 	require.Zero(t, h.prewriteWithReads(laterTS, 2))
+}
+
+func TestRunningFollowerTakesOverRegisteredReads(t *testing.T) {
+	h := newHarness(t)
+	h.registerRead(10, 1)
+	h.registerRead(10, 2)
+	h.leader.StopLeading()
+	h.leader, h.follower, h.oracleCalls = h.follower, h.leader, nil
+	h.leader.StartLeading()
+	h.oracleCalls[0](h.leader.leaseEnd+1, nil)
+	h.replicate()
+	require.Equal(t, wire.ErrorCode_TXN_ABORTED, h.prewriteWithReads(10, 2))
+	require.Equal(t, wire.ErrorCode_TXN_ABORTED, h.prewriteWithReads(10))
+	require.Zero(t, h.prewriteWithReads(10, 1, 2))
 }
 
 func TestDecisionAndSafePointDropRegisteredReads(t *testing.T) {
@@ -71,6 +87,6 @@ func TestDecisionAndSafePointDropRegisteredReads(t *testing.T) {
 	h.leader.SetWatermarks(&wire.Watermarks{SafePoint: 20})
 	h.callLeader(&wire.Request{Body: &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: 30, Primary: []byte(localTag)}}})
 	for startTS, expectedCount := range map[keyspace.Timestamp]int{10: 0, 20: 1, 30: 0} {
-		require.Len(t, h.leader.leader.registeredReads.ListContents(startTS), expectedCount)
+		require.Len(t, h.leader.registeredReads.ListContents(startTS), expectedCount)
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/readregistry"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -60,13 +61,15 @@ type Shard struct {
 	lateAborts  lateAborts
 	appliedSeal *wire.SealState // Immutable.
 	// clusterVersion is wire.ShardState.ClusterVersion.
-	clusterVersion atomic.Uint32
+	clusterVersion  atomic.Uint32
+	maxRegisteredTS keyspace.Timestamp
 
 	// backgroundMutex orders ApplyInBackground and the methods that the node may call at any time.
 	backgroundMutex sync.Mutex
 	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
 	skipped             skippedCommands
+	registeredReads     *readregistry.Registry
 	residentValues      residentValues
 	lockValuesCount     int // The prepared transactions that have lockValues.
 	admissions          admissionTable
@@ -97,6 +100,7 @@ func Open(config Config) *Shard {
 	}
 	s := &Shard{config: config, store: store, appliedAt: config.Loop.Now(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
 	s.applyClusterVersion(state.ClusterVersion)
+	s.maxRegisteredTS, s.registeredReads = state.MaxRegisteredTs, readregistry.New(config.Budgets.registeredReads, state.MaxRegisteredTs)
 	s.admissions.pending = map[keyspace.Timestamp]*admission{}
 	s.unreportedLockBytes, s.txnCountByShare = map[lockbudget.Share]int{}, map[lockbudget.Share]int{}
 	for _, prewrite := range state.Prepared {
@@ -125,7 +129,7 @@ func (s *Shard) IsFull() bool {
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, Seal: s.appliedSeal, IdleTimes: s.listIdleTimes()}
-	state.ClusterVersion = s.clusterVersion.Load()
+	state.ClusterVersion, state.MaxRegisteredTs = s.clusterVersion.Load(), s.maxRegisteredTS
 	s.checkpointLocks(state)
 	encodedState, err := state.MarshalVT()
 	if err != nil {
@@ -144,6 +148,7 @@ func (s *Shard) Close() {
 		s.refundLocks(txn)
 	}
 	s.reportSmallLocks()
+	s.registeredReads.Close()
 	s.store.Close()
 }
 

@@ -43,7 +43,8 @@ func (s *Shard) maySkip() bool { return s.skipped.isAllowed && s.leader == nil }
 
 // applyOrSkipCommand is applyCommand for a command that this replica has not proposed.
 func (s *Shard) applyOrSkipCommand(command *wire.ShardCommand) {
-	if !s.maySkip() || command.Watermarks != nil || command.Seal != nil || command.LeaseEnd != 0 || command.ClusterVersion != 0 || command.IdleTimes != nil {
+	if !s.maySkip() || command.Watermarks != nil || command.Seal != nil || command.LeaseEnd != 0 || command.ClusterVersion != 0 || command.IdleTimes != nil ||
+		command.RegisteredRead != nil {
 		s.applyCommand(command, nil)
 		return
 	}

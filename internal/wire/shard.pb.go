@@ -79,6 +79,7 @@ type ShardCommand struct {
 	// If set, a successful prewrite commits at this timestamp.
 	OnePhaseCommitTs uint64          `protobuf:"varint,7,opt,name=one_phase_commit_ts,json=onePhaseCommitTs,proto3" json:"one_phase_commit_ts,omitempty"`
 	IdleTimes        []*LockIdleTime `protobuf:"bytes,8,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
+	RegisteredRead   *RegisteredRead `protobuf:"bytes,60,opt,name=registered_read,json=registeredRead,proto3" json:"registered_read,omitempty"`
 	Seal             *SealState      `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// Stores the outcome of a transaction that has no record.
 	SettledTxn *SettledTxn `protobuf:"bytes,71,opt,name=settled_txn,json=settledTxn,proto3" json:"settled_txn,omitempty"`
@@ -174,6 +175,13 @@ func (x *ShardCommand) GetIdleTimes() []*LockIdleTime {
 	return nil
 }
 
+func (x *ShardCommand) GetRegisteredRead() *RegisteredRead {
+	if x != nil {
+		return x.RegisteredRead
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetSeal() *SealState {
 	if x != nil {
 		return x.Seal
@@ -195,6 +203,59 @@ func (x *ShardCommand) GetClusterVersion() uint32 {
 	return 0
 }
 
+// RegisteredRead is a read of a gateway transaction whose primary key is on this shard.
+type RegisteredRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	TokenHash     uint64                 `protobuf:"fixed64,2,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisteredRead) Reset() {
+	*x = RegisteredRead{}
+	mi := &file_wire_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisteredRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisteredRead) ProtoMessage() {}
+
+func (x *RegisteredRead) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisteredRead.ProtoReflect.Descriptor instead.
+func (*RegisteredRead) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RegisteredRead) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *RegisteredRead) GetTokenHash() uint64 {
+	if x != nil {
+		return x.TokenHash
+	}
+	return 0
+}
+
 // LockIdleTime is the time for which leaders have had no heartbeat of a prepared transaction. The next leader deducts it from the TTL.
 type LockIdleTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -206,7 +267,7 @@ type LockIdleTime struct {
 
 func (x *LockIdleTime) Reset() {
 	*x = LockIdleTime{}
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +279,7 @@ func (x *LockIdleTime) String() string {
 func (*LockIdleTime) ProtoMessage() {}
 
 func (x *LockIdleTime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[2]
+	mi := &file_wire_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +292,7 @@ func (x *LockIdleTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockIdleTime.ProtoReflect.Descriptor instead.
 func (*LockIdleTime) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{2}
+	return file_wire_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LockIdleTime) GetStartTs() uint64 {
@@ -261,7 +322,7 @@ type StoredValues struct {
 
 func (x *StoredValues) Reset() {
 	*x = StoredValues{}
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +334,7 @@ func (x *StoredValues) String() string {
 func (*StoredValues) ProtoMessage() {}
 
 func (x *StoredValues) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +347,7 @@ func (x *StoredValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredValues.ProtoReflect.Descriptor instead.
 func (*StoredValues) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredValues) GetStartTs() uint64 {
@@ -321,7 +382,9 @@ type ShardState struct {
 	StoredValues []*StoredValues `protobuf:"bytes,10,rep,name=stored_values,json=storedValues,proto3" json:"stored_values,omitempty"`
 	// Of the transactions in prepared. It omits those with 0.
 	IdleTimes []*LockIdleTime `protobuf:"bytes,11,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
-	Seal      *SealState      `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The highest start_ts of any RegisteredRead. A checkpoint omits the reads themselves.
+	MaxRegisteredTs uint64     `protobuf:"varint,60,opt,name=max_registered_ts,json=maxRegisteredTs,proto3" json:"max_registered_ts,omitempty"`
+	Seal            *SealState `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The version under which the shard applies its next command. 0 means clusterversion.Base.
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -330,7 +393,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +405,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +418,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardState) GetPrepared() []*PrewriteRequest {
@@ -400,6 +463,13 @@ func (x *ShardState) GetIdleTimes() []*LockIdleTime {
 	return nil
 }
 
+func (x *ShardState) GetMaxRegisteredTs() uint64 {
+	if x != nil {
+		return x.MaxRegisteredTs
+	}
+	return 0
+}
+
 func (x *ShardState) GetSeal() *SealState {
 	if x != nil {
 		return x.Seal
@@ -426,7 +496,7 @@ type LateAbort struct {
 
 func (x *LateAbort) Reset() {
 	*x = LateAbort{}
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +508,7 @@ func (x *LateAbort) String() string {
 func (*LateAbort) ProtoMessage() {}
 
 func (x *LateAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +521,7 @@ func (x *LateAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAbort.ProtoReflect.Descriptor instead.
 func (*LateAbort) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LateAbort) GetStartTs() uint64 {
@@ -475,7 +545,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x10wire/shard.proto\x12\fprimakv.wire\x1a\x12wire/cluster.proto\x1a\x15wire/settlement.proto\x1a\x0ewire/txn.proto\"D\n" +
 	"\n" +
 	"ShardEntry\x126\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\xbd\x04\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.primakv.wire.ShardCommandR\bcommands\"\x84\x05\n" +
 	"\fShardCommand\x129\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x1d.primakv.wire.PrewriteRequestR\bprewrite\x123\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1b.primakv.wire.CommitRequestR\x06commit\x129\n" +
@@ -487,18 +557,23 @@ const file_wire_shard_proto_rawDesc = "" +
 	"watermarks\x12-\n" +
 	"\x13one_phase_commit_ts\x18\a \x01(\x04R\x10onePhaseCommitTs\x129\n" +
 	"\n" +
-	"idle_times\x18\b \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12+\n" +
+	"idle_times\x18\b \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12E\n" +
+	"\x0fregistered_read\x18< \x01(\v2\x1c.primakv.wire.RegisteredReadR\x0eregisteredRead\x12+\n" +
 	"\x04seal\x18F \x01(\v2\x17.primakv.wire.SealStateR\x04seal\x129\n" +
 	"\vsettled_txn\x18G \x01(\v2\x18.primakv.wire.SettledTxnR\n" +
 	"settledTxn\x12'\n" +
-	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"B\n" +
+	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"J\n" +
+	"\x0eRegisteredRead\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x02 \x01(\x06R\ttokenHash\"B\n" +
 	"\fLockIdleTime\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x17\n" +
 	"\aidle_ms\x18\x02 \x01(\rR\x06idleMs\"h\n" +
 	"\fStoredValues\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12)\n" +
 	"\x10mutation_indexes\x18\x02 \x03(\rR\x0fmutationIndexes\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xaa\x03\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xd6\x03\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +
@@ -511,7 +586,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\rstored_values\x18\n" +
 	" \x03(\v2\x1a.primakv.wire.StoredValuesR\fstoredValues\x129\n" +
 	"\n" +
-	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12+\n" +
+	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12*\n" +
+	"\x11max_registered_ts\x18< \x01(\x04R\x0fmaxRegisteredTs\x12+\n" +
 	"\x04seal\x18F \x01(\v2\x17.primakv.wire.SealStateR\x04seal\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"E\n" +
 	"\tLateAbort\x12\x19\n" +
@@ -531,43 +607,45 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 	return file_wire_shard_proto_rawDescData
 }
 
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_shard_proto_goTypes = []any{
 	(*ShardEntry)(nil),      // 0: primakv.wire.ShardEntry
 	(*ShardCommand)(nil),    // 1: primakv.wire.ShardCommand
-	(*LockIdleTime)(nil),    // 2: primakv.wire.LockIdleTime
-	(*StoredValues)(nil),    // 3: primakv.wire.StoredValues
-	(*ShardState)(nil),      // 4: primakv.wire.ShardState
-	(*LateAbort)(nil),       // 5: primakv.wire.LateAbort
-	(*PrewriteRequest)(nil), // 6: primakv.wire.PrewriteRequest
-	(*CommitRequest)(nil),   // 7: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil), // 8: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),    // 9: primakv.wire.AbortRequest
-	(*Watermarks)(nil),      // 10: primakv.wire.Watermarks
-	(*SealState)(nil),       // 11: primakv.wire.SealState
-	(*SettledTxn)(nil),      // 12: primakv.wire.SettledTxn
+	(*RegisteredRead)(nil),  // 2: primakv.wire.RegisteredRead
+	(*LockIdleTime)(nil),    // 3: primakv.wire.LockIdleTime
+	(*StoredValues)(nil),    // 4: primakv.wire.StoredValues
+	(*ShardState)(nil),      // 5: primakv.wire.ShardState
+	(*LateAbort)(nil),       // 6: primakv.wire.LateAbort
+	(*PrewriteRequest)(nil), // 7: primakv.wire.PrewriteRequest
+	(*CommitRequest)(nil),   // 8: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil), // 9: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),    // 10: primakv.wire.AbortRequest
+	(*Watermarks)(nil),      // 11: primakv.wire.Watermarks
+	(*SealState)(nil),       // 12: primakv.wire.SealState
+	(*SettledTxn)(nil),      // 13: primakv.wire.SettledTxn
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.ShardEntry.commands:type_name -> primakv.wire.ShardCommand
-	6,  // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
-	7,  // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
-	8,  // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
-	9,  // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
-	10, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
-	2,  // 6: primakv.wire.ShardCommand.idle_times:type_name -> primakv.wire.LockIdleTime
-	11, // 7: primakv.wire.ShardCommand.seal:type_name -> primakv.wire.SealState
-	12, // 8: primakv.wire.ShardCommand.settled_txn:type_name -> primakv.wire.SettledTxn
-	6,  // 9: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
-	10, // 10: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
-	5,  // 11: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
-	3,  // 12: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
-	2,  // 13: primakv.wire.ShardState.idle_times:type_name -> primakv.wire.LockIdleTime
-	11, // 14: primakv.wire.ShardState.seal:type_name -> primakv.wire.SealState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
+	8,  // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
+	9,  // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
+	10, // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
+	11, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
+	3,  // 6: primakv.wire.ShardCommand.idle_times:type_name -> primakv.wire.LockIdleTime
+	2,  // 7: primakv.wire.ShardCommand.registered_read:type_name -> primakv.wire.RegisteredRead
+	12, // 8: primakv.wire.ShardCommand.seal:type_name -> primakv.wire.SealState
+	13, // 9: primakv.wire.ShardCommand.settled_txn:type_name -> primakv.wire.SettledTxn
+	7,  // 10: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
+	11, // 11: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
+	6,  // 12: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
+	4,  // 13: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
+	3,  // 14: primakv.wire.ShardState.idle_times:type_name -> primakv.wire.LockIdleTime
+	12, // 15: primakv.wire.ShardState.seal:type_name -> primakv.wire.SealState
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -584,7 +662,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

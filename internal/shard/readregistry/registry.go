@@ -1,10 +1,11 @@
 // Package readregistry holds the reads of the gateway transactions whose primary key is on one shard.
 //
 // Any node serves any call of such a transaction, so only its caller knows all of its reads. A gateway therefore
-// registers each read with the primary's leader before it replies, and that leader accepts only a prewrite whose sender
+// registers each read in the log of the primary's shard before it replies, whose leader accepts only a prewrite whose sender
 // validates all of them. A read that is registered later has returned after the mutations were chosen.
 //
-// A Registry is the unreplicated state of one term. It performs no I/O. See journal/bug-gateway-omitted-read-token.md.
+// A Registry is what one replica remembers of that log. No replicated state depends on it, so it may forget
+// transactions. It performs no I/O. See journal/bug-gateway-omitted-read-token.md.
 package readregistry
 
 import (
@@ -74,7 +75,7 @@ type txnReads struct {
 	lacksContent bool
 }
 
-// New returns a registry, which the caller closes. No other leader may have registered a read above floor, or do so later.
+// New returns a registry, which the caller closes. The caller passes every registered read above floor to Add.
 func New(budget *Budget, floor keyspace.Timestamp) *Registry {
 	budget.registryCount.Add(1)
 	return &Registry{budget: budget, floor: floor}
