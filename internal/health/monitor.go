@@ -75,6 +75,7 @@ type assessment struct {
 	conditions         map[uint32]wire.HealthCondition // By node ID.
 	roundTrips         map[uint32]time.Duration        // By the node ID of each reachable peer.
 	diskSpaces         map[uint32]*wire.DiskSpace      // By the node ID of each peer that has answered within windowLength ticks.
+	silentTicks        map[uint32]int                  // By the node ID of each unreachable peer.
 	peersWithoutOracle []uint32
 	isStorageHung      bool
 }
@@ -141,6 +142,9 @@ func (m *Monitor) GetPeerDiskSpace(nodeID uint32) *wire.DiskSpace {
 	return m.assessment.Load().diskSpaces[nodeID]
 }
 
+// GetSilentTicks returns the ticks since an unreachable peer last answered, and 0 for any other nodeID. It may be called from any goroutine.
+func (m *Monitor) GetSilentTicks(nodeID uint32) int { return m.assessment.Load().silentTicks[nodeID] }
+
 // GetHealth describes the local node. It may be called from any goroutine, and its result is immutable.
 func (m *Monitor) GetHealth() *wire.NodeHealth { return m.assessment.Load().own }
 
@@ -155,11 +159,14 @@ func (m *Monitor) Tick() {
 	next := &assessment{own: m.assessLocalNode(reportAgeTicks), conditions: make(map[uint32]wire.HealthCondition, len(m.peers)+1)}
 	next.conditions[m.config.NodeID], next.roundTrips = next.own.Condition, make(map[uint32]time.Duration, len(m.peers))
 	next.diskSpaces = make(map[uint32]*wire.DiskSpace, len(m.peers))
+	next.silentTicks = map[uint32]int{}
 	for _, p := range m.peers {
 		p.tracker.recordTick(m.findPeerExcess(p, now), reportAgeTicks)
 		next.conditions[p.nodeID] = max(p.tracker.getCondition(), p.report.GetCondition())
 		if p.isReachable() {
 			next.roundTrips[p.nodeID] = p.latestRoundTrip
+		} else {
+			next.silentTicks[p.nodeID] = p.unansweredTicks
 		}
 		if p.unansweredTicks <= windowLength {
 			next.diskSpaces[p.nodeID] = p.report.GetDisk()

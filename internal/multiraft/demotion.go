@@ -51,8 +51,27 @@ func (r *replica) shouldDemote(p *peer) bool {
 // isUnavailable is false for a peer that is merely overloaded: a late response ends its silence too, a stall of the leader
 // counts as one tick, and a node that answers health probes is not silent.
 func (r *replica) isUnavailable(p *peer) bool {
-	isSilent := p.ticksSinceResponse > r.countDemotionTicks(p.demotionCount) && r.worker.host.health.GetRoundTrip(keyspace.GetNodeID(p.id)) == 0
-	return isSilent || p.isShuttingDown || p.lagTracker.ticksSinceProgress > r.worker.config.Timing.countTicks(hungVoterTimeout)
+	return r.countSilentTicks(p) > r.countDemotionTicks(p.demotionCount) || p.isShuttingDown ||
+		p.lagTracker.ticksSinceProgress > r.worker.config.Timing.countTicks(hungVoterTimeout)
+}
+
+// countSilentTicks includes the time under earlier leaders, but not an outage of the whole group, after which any voter may be the last to reconnect.
+func (r *replica) countSilentTicks(p *peer) int {
+	monitor, nodeID := r.worker.host.health, keyspace.GetNodeID(p.id)
+	if p.ticksSinceResponse <= maxTicksSinceResponse || monitor.GetRoundTrip(nodeID) != 0 {
+		return 0
+	}
+	return max(p.ticksSinceResponse, min(monitor.GetSilentTicks(nodeID), r.ticksSinceOutage))
+}
+
+// tickOutage takes a time without a leader for an outage if it is longer than a failover.
+func (r *replica) tickOutage() {
+	if r.leaderSilence.elapsedTicks++; r.leadership != nil {
+		r.leaderSilence.elapsedTicks = 0
+	}
+	if r.ticksSinceOutage++; r.leaderSilence.elapsedTicks > 2*r.worker.host.electionTicks {
+		r.ticksSinceOutage = 0
+	}
 }
 
 // commitsWithout reports whether the other voters work as a quorum. Otherwise excluded could return, commit its own demotion,

@@ -191,3 +191,26 @@ func TestSilentVoterIsNotDemotedWhileTheOthersCannotCommit(t *testing.T) {
 	c.Advance(time.Second)
 	c.write(0, 1)
 }
+
+func TestLeaderChangesDoNotPostponeADemotion(t *testing.T) {
+	c := startCluster(t, 1, Timing{LeaderTransferDelay: 300 * time.Millisecond}, 3, threeNodes)
+	c.crash(3)
+	for index := range uint32(4) {
+		c.setPlacement(0, 2-index%2, 1+index%2, 3)
+		c.Advance(time.Second)
+		require.Equal(t, 2-index%2, c.findLeader(0))
+	}
+	require.True(t, c.getReplica(1, 0).isDemoted(3))
+}
+
+func TestLastVoterToReconnectAfterAnOutageKeepsItsVote(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.getNode(2).isIsolated, c.getNode(3).isIsolated = true, true
+	c.Advance(10 * time.Second)
+	c.getNode(2).isIsolated = false
+	c.write(0, 1)
+	c.Advance(2 * time.Second)
+	c.getNode(3).isIsolated = false
+	c.crash(1)
+	c.write(0, 1)
+}

@@ -57,11 +57,12 @@ type replica struct {
 	heldPings        []rpc.Call
 	electionDeadline time.Duration
 
-	timer         electionTimer
-	leaderSilence leaderSilence
-	recovery      *recovery.State
-	damage        damage
-	incoming      *incomingSnapshot // nil unless a snapshot is being received.
+	timer            electionTimer
+	leaderSilence    leaderSilence
+	ticksSinceOutage int
+	recovery         *recovery.State
+	damage           damage
+	incoming         *incomingSnapshot // nil unless a snapshot is being received.
 	// removalAppliedNodeIDs holds the nodes that have durably applied the removal of this replica.
 	removalAppliedNodeIDs []uint32
 	// damagedNodeIDs holds the nodes whose last probe response has asked for a repair.
@@ -126,7 +127,7 @@ func (r *replica) tick() {
 	r.releaseFinishedApplyReservation()
 	r.resumeApplying()
 	r.recordTickCommit()
-	r.leaderSilence.elapsedTicks++
+	r.tickOutage()
 	r.releasePings()
 	if r.leadership != nil {
 		r.tickLeader()

@@ -118,7 +118,9 @@ func (s *simulation) restoreMemory(m *machine) func() {
 		kind = clockJumps
 	}
 	restore(kind)
-	return s.isolateMachines(m, lagging)
+	undo := s.isolateMachines(m, lagging)
+	s.scheduler.Advance(3 * s.settings.reportInterval) // detectRepair must not read the report from before the snapshot.
+	return undo
 }
 
 // isClockKnownToAll reports whether the process of each other machine could show the process of m that it has lost time.
