@@ -23,7 +23,7 @@ const (
 	// minFreeBytes is left to the writes in progress, and to the entries that decide transactions and advance the watermarks.
 	minFreeBytes = 16 * mebibyte
 	// temporaryMargin is what a compaction or a snapshot leaves to the log. Both free space when they end.
-	temporaryMargin = 4 * mebibyte
+	temporaryMargin = 6 * mebibyte
 
 	maxSmallCheckpointSize = 64 << 10
 )

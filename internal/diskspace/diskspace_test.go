@@ -30,7 +30,8 @@ func TestLimitingDisk(t *testing.T) {
 		"the fullest decides":                     {freeMebibytes: []int64{250, 210, 280}, expectedID: 2},
 		"an exhausted minority counts as failed":  {freeMebibytes: []int64{900, 1, 500}, expectedID: 3},
 		"a blocked minority counts as failed":     {freeMebibytes: []int64{900, 100, 900}, blockedNodeID: 2},
-		"an exhausted one counts beside full":     {freeMebibytes: []int64{900, 1, 250}, expectedID: 2},
+		"an exhausted one counts beside full":     {freeMebibytes: []int64{900, 10, 250}, expectedID: 2},
+		"one without any space does not":          {freeMebibytes: []int64{900, 1, 250}, expectedID: 3},
 		"an exhausted one counts beside a failed": {freeMebibytes: []int64{900, 1}, expectedID: 2},
 	} {
 		var disks []ReplicaDisk

@@ -38,9 +38,13 @@ func (d ReplicaDisk) GetWriteTime(size int) time.Duration {
 // HasQuorumAboveReserve reports whether a shard of memberCount replicas can continue on those of disks that are above
 // their reserve. An exhausted replica then counts as failed, so that one node's disk cannot stop the shard.
 func HasQuorumAboveReserve(disks []ReplicaDisk, memberCount int) bool {
+	return hasQuorumAbove(Full, disks, memberCount)
+}
+
+func hasQuorumAbove(level Level, disks []ReplicaDisk, memberCount int) bool {
 	count := 0
 	for _, disk := range disks {
-		if GetLevel(disk.Space) < Full {
+		if GetLevel(disk.Space) < level {
 			count++
 		}
 	}
@@ -53,7 +57,9 @@ func FindLimitingDisk(disks []ReplicaDisk, memberCount int) (limiting ReplicaDis
 	toleratesFailure := HasQuorumAboveReserve(disks, memberCount)
 	for _, disk := range disks {
 		level := GetLevel(disk.Space)
-		if level == Ample || toleratesFailure && (level == Exhausted || disk.IsBlocked) {
+		// A replica that cannot even compact gains nothing from a pause, and needs the others to delete data.
+		isStuck := !HasRoomFor(disk.Space, 0) && hasQuorumAbove(Exhausted, disks, memberCount)
+		if level == Ample || isStuck || toleratesFailure && (level == Exhausted || disk.IsBlocked) {
 			continue
 		}
 		if limiting.Space == nil ||

@@ -128,6 +128,9 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.background.Go(func() { p.scrubPeriodically(ctx) })
 	p.background.Go(func() { p.retryReadsAfterDamage(ctx) })
 	p.background.Go(func() { p.reclaimDeletedSpace(ctx) })
+	if config.Volume != nil {
+		p.background.Go(func() { p.reclaimOverwrittenSpace(ctx) })
+	}
 	return p, nil
 }
 

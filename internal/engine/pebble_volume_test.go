@@ -72,3 +72,23 @@ func TestCompactionThatDoesNotFitFailsAlone(t *testing.T) {
 		require.Equal(t, index%2 == 1, found, "key %d", index)
 	}
 }
+
+func TestFullDiskRemovesOverwrittenValuesWithoutFurtherWrites(t *testing.T) {
+	engine, disk := loadSmallDisk(t, time.Millisecond)
+	space := getSpaceRegion(1)
+	disk.SetCapacity(4 * smallDiskSize)
+	require.Eventually(t, func() bool { return !engine.isDiskFull() }, time.Minute, time.Millisecond)
+	require.NoError(t, engine.db.Compact(t.Context(), space.start, space.end, false))
+	loadedSize := measureTables(engine)
+	random, value := rand.NewChaCha8([32]byte{1}), make([]byte, 4<<10)
+	for offset := range 8 {
+		writeFlushed(engine, smallDiskKeyCount/40, func(batch Batch, index int) {
+			_, _ = random.Read(value)
+			batch.Set(formatReclaimKey(40*index+offset), value)
+		})
+	}
+	require.Eventually(t, func() bool { return !engine.scheduler.isMakingProgress() }, time.Minute, time.Millisecond)
+	require.Greater(t, measureTables(engine), loadedSize+12*mebibyte)
+	disk.SetCapacity(smallDiskSize)
+	require.Eventually(t, func() bool { return measureTables(engine) < loadedSize+6*mebibyte }, time.Minute, time.Millisecond)
+}

@@ -68,6 +68,16 @@ func (r *replica) hasRoomForCheckpoint() bool {
 	return !ok || sizer.CanCheckpoint()
 }
 
+// hasRoomForChunks reports whether the local disk holds chunks, and as much of each concurrent snapshot. The senders know
+// neither of each other nor of the latest writes, and the abort of a snapshot needs a flush.
+func (r *replica) hasRoomForChunks(chunks []*wire.SnapshotChunk) bool {
+	var size int64
+	for _, chunk := range chunks {
+		size += int64(len(chunk.Data))
+	}
+	return diskspace.HasRoomFor(r.worker.config.GetDiskSpace(), size*maxSnapshotsPerNode)
+}
+
 // hasRoomForSnapshot reports whether the node of p can store size more bytes beside its current replica.
 func (r *replica) hasRoomForSnapshot(p *peer, size int64) bool {
 	nodeID := keyspace.GetNodeID(p.id)

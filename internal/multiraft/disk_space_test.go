@@ -59,3 +59,16 @@ func TestExhaustedMajorityAcceptsEntries(t *testing.T) {
 	c.write(1, 10)
 	c.waitUntilConverged()
 }
+
+func TestRecipientAbortsASnapshotBeforeItsSenderKnowsOfTheFullDisk(t *testing.T) {
+	c := startLaggingCluster(t, 1)
+	c.filter = func(message *wire.RaftMessage) bool { return message.Probe.GetDisk() == nil }
+	c.start(3)
+	isReceiving := func() bool { r := c.getReplica(3, 0); return r != nil && r.incoming != nil }
+	require.True(t, c.AdvanceUntil(5*time.Second, isReceiving))
+	c.getNode(3).diskSpace = &wire.DiskSpace{FreeBytes: exhaustedFreeBytes, ReserveBytes: testReserveBytes}
+	c.Advance(3 * time.Second)
+	require.Less(t, c.getReplica(3, 0).store.lastIndex(), c.getReplica(1, 0).store.baseIndex)
+	c.getNode(3).diskSpace = nil
+	c.waitUntilConverged()
+}

@@ -109,6 +109,11 @@ func (r *replica) writeReceivedChunks() {
 		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
 		return
 	}
+	if !r.hasRoomForChunks(chunks) {
+		r.abortIncomingSnapshot()
+		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)
+		return
+	}
 	var err error
 	r.writeIncomingSpace(func(space engine.Space) { err = transfer.writer.writeChunks(space, chunks) }, func() {
 		switch {
