@@ -3,12 +3,12 @@ package shard
 import (
 	"container/list"
 	"time"
-	"unsafe"
 
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -17,10 +17,6 @@ import (
 // A prewrite whose memory is reserved keeps its body while it waits for the replication of others.
 
 const (
-	txnOverhead = int(unsafe.Sizeof(preparedTxn{}))
-	// lockOverhead includes the entries of the lock table's indexes.
-	lockOverhead = int(unsafe.Sizeof(lock{})+unsafe.Sizeof(wire.Mutation{})) + 48
-
 	// grantTimeout bounds the time for which memory stays reserved for a prewrite that is not repeated.
 	grantTimeout = 2 * time.Second
 	// After maxProgressCheckCount intervals of rpc.MaxQueueTime, a sender must repeat its prewrite to show that it still waits.
@@ -28,15 +24,6 @@ const (
 	// maxStallCount consecutive stalls end a wait. It omits one interval, in which unrelated locks from before the wait are released.
 	maxStallCount = maxProgressCheckCount - 1
 )
-
-// measurePrewrite returns the memory of the locks of prewrite, in bytes.
-func measurePrewrite(prewrite *wire.PrewriteRequest) int {
-	size := txnOverhead + len(prewrite.Primary)
-	for _, mutation := range prewrite.Mutations {
-		size += lockOverhead + len(mutation.Key) + len(mutation.Value)
-	}
-	return size
-}
 
 type admissionState int
 
@@ -121,21 +108,17 @@ func (l *leader) admitPrewrite(r *request, prewrite *wire.PrewriteRequest) bool 
 	if _, isAdmitted := r.Responder.(*admission); isAdmitted {
 		return true
 	}
-	size := measurePrewrite(prewrite)
+	size := locktable.MeasurePrewrite[leaderTxnState](prewrite)
 	for _, condition := range prewrite.Conditions {
 		size += len(condition.Value)
 	}
-	share := l.getShare(prewrite)
-	hasTooManyTxns := len(l.locks.txns) >= maxPreparedTxnCount && l.txnCountByShare[share] >= maxPreparedTxnCount/share.ShardCount
+	share := l.locks.GetShare(prewrite)
+	hasTooManyTxns := len(l.locks.Txns()) >= maxPreparedTxnCount && l.locks.CountTxns(share) >= maxPreparedTxnCount/share.ShardCount
 	if hasTooManyTxns || size < lockbudget.MinLargeSize && !l.config.Budgets.locks.AdmitsSmall(share) {
 		l.refuseAsOverloaded(*r, "locks")
 		return false
 	}
 	return size < lockbudget.MinLargeSize || l.admitLargePrewrite(r, share, prewrite.StartTs, size)
-}
-
-func (s *Shard) getShare(prewrite *wire.PrewriteRequest) lockbudget.Share {
-	return lockbudget.Share{PrimaryGroup: keyspace.LocateKey(prewrite.Primary, s.config.ShardCount), ShardCount: s.config.ShardCount}
 }
 
 func (l *leader) admitLargePrewrite(r *request, share lockbudget.Share, startTS keyspace.Timestamp, size int) bool {
@@ -275,45 +258,5 @@ func (l *leader) cancelAdmission(startTS keyspace.Timestamp) {
 			l.requestRepetition(a)
 		}
 		a.release()
-	}
-}
-
-// chargeLocks adds the locks of txn to the node's budget. reportSmallLocks completes that for a small txn.
-func (s *Shard) chargeLocks(txn *preparedTxn) {
-	share := s.getShare(&txn.prewrite.PrewriteRequest)
-	s.txnCountByShare[share]++
-	if txn.values != nil {
-		s.lockValuesCount++
-	}
-	if txn.size = measurePrewrite(&txn.prewrite.PrewriteRequest); txn.values != nil && txn.values.element == nil {
-		txn.size += txn.values.size
-	}
-	if txn.size >= lockbudget.MinLargeSize {
-		txn.reservation = s.config.Budgets.locks.Charge(share, txn.prewrite.StartTs, txn.size)
-	} else {
-		s.unreportedLockBytes[share] += txn.size
-	}
-}
-
-// refundLocks reverses chargeLocks.
-func (s *Shard) refundLocks(txn *preparedTxn) {
-	share := s.getShare(&txn.prewrite.PrewriteRequest)
-	s.txnCountByShare[share]--
-	if txn.values != nil {
-		s.lockValuesCount--
-	}
-	s.removeResidentValues(txn)
-	if txn.reservation != nil {
-		txn.reservation.Release()
-	} else {
-		s.unreportedLockBytes[share] -= txn.size
-	}
-}
-
-// reportSmallLocks runs once per entry, which keeps the loops from contending for the budget's mutex.
-func (s *Shard) reportSmallLocks() {
-	if len(s.unreportedLockBytes) > 0 {
-		s.config.Budgets.locks.AddSmallUsage(s.unreportedLockBytes)
-		clear(s.unreportedLockBytes)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -28,8 +29,7 @@ func TestLocksOfOnePrimaryShardDoNotBlockThoseOfAnother(t *testing.T) {
 		{"count", DefaultMemoryLimit, 1, maxPreparedTxnCount},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			h := newHarness(t)
-			h.leader.config.Budgets = NewBudgets(test.memoryLimit)
+			h := newHarnessWithBudgets(t, NewBudgets(test.memoryLimit), nil)
 			sendRemote := func(startTS keyspace.Timestamp) []string {
 				return h.exchangeRequest("remote", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: newRemotePrimaryPrewrite(startTS, test.valueSize)}})
 			}
@@ -73,7 +73,7 @@ func TestPrewriteAboveItsShareIsNotBlockedByLocksOfManySmallValues(t *testing.T)
 	h := newBudgetHarness(t)
 	for startTS := keyspace.Timestamp(10); startTS <= 12; startTS++ {
 		prewrite := newRemotePrimaryPrewrite(startTS, 0)
-		for index := 0; measurePrewrite(prewrite) < largeValueSize; index++ {
+		for index := 0; locktable.MeasurePrewrite[leaderTxnState](prewrite) < largeValueSize; index++ {
 			prewrite.Mutations = append(prewrite.Mutations, &wire.Mutation{Operation: wire.Operation_PUT, Key: fmt.Appendf(nil, "%s%d/%05d", localTag, startTS, index)})
 		}
 		require.Contains(t, h.exchangeRequest("remote", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}})[0], "prepared")

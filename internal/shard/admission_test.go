@@ -22,8 +22,7 @@ const (
 )
 
 func newBudgetHarness(t *testing.T) *harness {
-	h := newHarness(t)
-	h.leader.config.Budgets = NewBudgets(testMemoryLimit)
+	h := newHarnessWithBudgets(t, NewBudgets(testMemoryLimit), nil)
 	return h
 }
 
@@ -144,15 +143,14 @@ func TestLargePrewriteKeepsWaitingWhileLocksAreReleased(t *testing.T) {
 	h.fillLockBudget()
 	h.sendPut(20, largeValueSize)
 	for range maxProgressCheckCount {
-		h.leader.config.Budgets.locks.Charge(h.leader.getShare(newPutPrewrite(1, 1)), 1, 1).Release()
+		h.leader.config.Budgets.locks.Charge(h.leader.locks.GetShare(newPutPrewrite(1, 1)), 1, 1).Release()
 		h.loop.Advance(rpc.MaxQueueTime)
 	}
 	require.Equal(t, append(slices.Repeat([]string{"20: error QUEUED"}, maxProgressCheckCount), "20: error BLOCKED"), h.output)
 }
 
 func TestLeaderRefusesLargePrewritesForAFollowerWithLessMemory(t *testing.T) {
-	h := newHarness(t)
-	h.follower.config.Budgets = NewBudgets(testMemoryLimit)
+	h := newHarnessWithBudgets(t, nil, NewBudgets(testMemoryLimit))
 	startTS := keyspace.Timestamp(10)
 	for ; h.sendPut(startTS, keyspace.MaxValueSize)[0] != fmt.Sprint(startTS, ": error OVERLOADED"); startTS++ {
 		require.Less(t, startTS, keyspace.Timestamp(100))

@@ -27,8 +27,7 @@ func (h *harness) sendBulkPrewrite(startTS keyspace.Timestamp) *codeRecorder {
 
 // newTransitHarness returns a harness in which the prewrite of transaction 30 is in transit until resumeReplication.
 func newTransitHarness(t *testing.T) *harness {
-	h := newHarness(t)
-	h.leader.config.Budgets = NewBudgets(8 << 20)
+	h := newHarnessWithBudgets(t, NewBudgets(8<<20), nil)
 	h.isPaused = true
 	require.Empty(t, *h.sendBulkPrewrite(30))
 	return h

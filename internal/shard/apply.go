@@ -35,8 +35,7 @@ func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
 	} else {
 		s.applyEncoded(data)
 	}
-	s.locks.recycleRemoved()
-	s.reportSmallLocks()
+	s.locks.EndEntry()
 }
 
 func (s *Shard) applyProposal(entry *proposal) {
@@ -109,7 +108,7 @@ func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
 	case command.RegisteredRead != nil:
 		s.applyRegisteredRead(command.RegisteredRead, origin)
 	case command.IdleTimes != nil:
-		s.applyIdleTimes(command.IdleTimes)
+		s.locks.SetIdleTimes(command.IdleTimes)
 	case command.LeaseEnd != 0:
 		s.leaseEnd = max(s.leaseEnd, command.LeaseEnd)
 		if origin != nil {

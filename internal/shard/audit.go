@@ -39,11 +39,11 @@ func (l *leader) handleListUnsettled(r request, list *wire.ListUnsettledRequest)
 		return 1 + len(txn.Participants)*auditScanBudget/int(list.PageSize)
 	})
 	page.IsIncomplete = damage != nil || l.HasSkipped()
-	for _, txn := range l.locks.txns {
-		if startTS := txn.prewrite.StartTs; list.MinStartTs <= startTS && startTS < page.NextStartTs {
+	for _, txn := range l.locks.Txns() {
+		if startTS := txn.Prewrite.StartTs; list.MinStartTs <= startTS && startTS < page.NextStartTs {
 			page.Txns = append(page.Txns, &wire.AuditedTxn{
-				StartTs: startTS, PrimaryHash: txn.record.PrimaryHash, Digest: txn.record.Digest, Participants: txn.record.Participants,
-				PrimaryShard: keyspace.LocateKey(txn.prewrite.Primary, l.config.ShardCount),
+				StartTs: startTS, PrimaryHash: txn.Record.PrimaryHash, Digest: txn.Record.Digest, Participants: txn.Record.Participants,
+				PrimaryShard: keyspace.LocateKey(txn.Prewrite.Primary, l.config.ShardCount),
 			})
 		}
 	}
@@ -104,7 +104,7 @@ func (l *leader) proposeSettledTxn(settled *wire.SettledTxn) {
 }
 
 func (l *leader) buildLockDecision(settled *wire.SettledTxn) *wire.ShardCommand {
-	switch id := l.locks.getTxn(settled.Txn.StartTs).getID(); {
+	switch id := l.locks.GetTxn(settled.Txn.StartTs).ID(); {
 	case !l.holdsKey(id.Primary):
 		finalize := &wire.FinalizeRequest{StartTs: id.StartTS, Primary: id.Primary, State: wire.TxnState_ABORTED, CommitTs: settled.CommitTs}
 		if settled.CommitTs != 0 {

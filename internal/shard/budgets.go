@@ -3,8 +3,8 @@ package shard
 import (
 	"sync/atomic"
 
-	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/readregistry"
 )
 
@@ -15,19 +15,18 @@ const DefaultMemoryLimit = 256 << 20
 
 // Budgets limits what the shards of a node hold besides their versions. It is safe for concurrent use.
 type Budgets struct {
-	limit              int64
-	residentValueBytes atomic.Int64 // The sum of residentValues.size.
-	locks              *lockbudget.Budget
-	preloadSlots       preloadSemaphore
-	freeWatchBytes     atomic.Int64 // Negative after an overdraft.
-	waiters            waiterBudget
-	registeredReads    *readregistry.Budget
+	limit           int64
+	locks           *locktable.Budget
+	preloadSlots    preloadSemaphore
+	freeWatchBytes  atomic.Int64 // Negative after an overdraft.
+	waiters         waiterBudget
+	registeredReads *readregistry.Budget
 }
 
 // NewBudgets gives limit bytes each to small locks, large locks, preloads and waiting requests, twice as many to watches,
 // and half as many to registered reads.
 func NewBudgets(limit int64) *Budgets {
-	b := &Budgets{limit: limit, locks: lockbudget.New(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
+	b := &Budgets{limit: limit, locks: locktable.NewBudget(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
 	b.freeWatchBytes.Store(2 * limit)
 	b.registeredReads = readregistry.NewBudget(limit / 2)
 	b.waiters.limits = [waiterClassCount]int64{smallWaiters: limit / 2, largeLockWaiters: limit / 4, otherLargeWaiters: limit / 4}
@@ -39,11 +38,4 @@ func NewBudgets(limit int64) *Budgets {
 func (b *Budgets) IsShortOfMemory(ignoredSize int64) bool { return b.locks.IsOverfull(ignoredSize) }
 
 // MeasureLockMemory implements multiraft.LockHolder.
-func (s *Shard) MeasureLockMemory() (size int64) {
-	for _, txn := range s.locks.txns {
-		if txn.reservation != nil {
-			size += txn.reservation.GetResidentSize()
-		}
-	}
-	return size
-}
+func (s *Shard) MeasureLockMemory() int64 { return s.locks.MeasureLargeTxns() }

@@ -32,8 +32,7 @@ func TestWatchesOfAllLeadersShareTheBudgetOfTheNode(t *testing.T) {
 	const watchCount = 2 * testMemoryLimit / watchOverhead * 2 / 3
 	budgets := NewBudgets(testMemoryLimit)
 	addWatches := func() *watchClient {
-		c, request := &watchClient{harness: newHarness(t)}, new(wire.WatchRequest)
-		c.leader.config.Budgets = budgets
+		c, request := &watchClient{harness: newHarnessWithBudgets(t, budgets, nil)}, new(wire.WatchRequest)
 		for id := range uint64(watchCount) {
 			request.Added = append(request.Added, &wire.Watch{Id: id, Kind: wire.WatchKind_WATCH_ENTRY, Range: &wire.KeyRange{Start: []byte("a"), End: []byte("b")}})
 		}
@@ -50,9 +49,8 @@ func TestWatchesOfAllLeadersShareTheBudgetOfTheNode(t *testing.T) {
 }
 
 func TestMeasuredLockMemoryOffsetsTheShortageOfItsReplica(t *testing.T) {
-	h := newHarness(t)
 	budgets := NewBudgets(testMemoryLimit)
-	h.follower.config.Budgets = budgets
+	h := newHarnessWithBudgets(t, nil, budgets)
 	var valueBytes int64
 	for startTS := uint64(10); !budgets.IsShortOfMemory(0); startTS++ {
 		require.Contains(t, h.sendPut(startTS, 1<<20)[0], "prepared")

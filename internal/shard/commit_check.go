@@ -26,10 +26,10 @@ func (l *leader) createProofSecret(prewrite *wire.PrewriteRequest) uint64 {
 
 // getCommitBound returns the lowest timestamp at which txn is known not to change a read that this shard
 // has served. claimed is unverified, and may be the zero value.
-func (t *preparedTxn) getCommitBound(claimed proof.Prewrite) keyspace.Timestamp {
-	switch secret := t.prewrite.ProofSecret; {
-	case !t.isInherited, secret == 0: // The coordinator of an earlier version's lock has no proof.
-		return t.minCommitTS
+func getCommitBound(txn *preparedTxn, claimed proof.Prewrite) keyspace.Timestamp {
+	switch secret := txn.Prewrite.ProofSecret; {
+	case !txn.Leader.isInherited, secret == 0: // The coordinator of an earlier version's lock has no proof.
+		return txn.MinCommitTS
 	case claimed.Verify(secret):
 		return claimed.MinCommitTS
 	}
@@ -38,17 +38,17 @@ func (t *preparedTxn) getCommitBound(claimed proof.Prewrite) keyspace.Timestamp 
 
 // needsLockCheck reports whether commit must wait for checkLocks.
 func (l *leader) needsLockCheck(txn *preparedTxn, commit *wire.CommitRequest) bool {
-	if txn.checkedCommitTS == commit.CommitTs {
+	if txn.Leader.checkedCommitTS == commit.CommitTs {
 		return false
 	}
-	for index, shard := range txn.prewrite.Participants {
+	for index, shard := range txn.Prewrite.Participants {
 		claimed := proof.GetPrewrite(commit.PrewriteProofs, index)
 		if shard == l.config.Group {
-			if txn.getCommitBound(claimed) > commit.CommitTs {
+			if getCommitBound(txn, claimed) > commit.CommitTs {
 				return true
 			}
 		} else if claimed.MinCommitTS > commit.CommitTs ||
-			!claimed.Verify(l.config.Signer.DerivePrewriteSecret(commit.StartTs, txn.record.PrimaryHash, shard)) {
+			!claimed.Verify(l.config.Signer.DerivePrewriteSecret(commit.StartTs, txn.Record.PrimaryHash, shard)) {
 			return true
 		}
 	}
@@ -59,20 +59,20 @@ func (l *leader) needsLockCheck(txn *preparedTxn, commit *wire.CommitRequest) bo
 // one has none or a higher bound. If a participant does not answer, r expires, and its repetition asks again.
 func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequest) {
 	l.waiterCount++ // A full leader does not refuse a decision.
-	txn.waiters = append(txn.waiters, r)
-	if txn.isCheckingLocks {
+	txn.Leader.waiters = append(txn.Leader.waiters, r)
+	if txn.Leader.isCheckingLocks {
 		return
 	}
-	id, participants := txn.getID(), txn.prewrite.Participants
+	id, participants := txn.ID(), txn.Prewrite.Participants
 	pendingCount, confirmedCount := len(participants), 0
-	txn.isCheckingLocks = true
+	txn.Leader.isCheckingLocks = true
 	// status is nil if shard has not answered.
 	recordAnswer := func(shard keyspace.GroupID, status *wire.TxnStatus) {
-		if !l.isCurrent() || l.locks.getTxn(id.StartTS) != txn {
+		if !l.isCurrent() || l.locks.GetTxn(id.StartTS) != txn {
 			return
 		}
 		pendingCount--
-		txn.isCheckingLocks = pendingCount > 0
+		txn.Leader.isCheckingLocks = pendingCount > 0
 		switch {
 		case status == nil:
 		case status.State == wire.TxnState_NONE, status.State == wire.TxnState_ABORTED, status.MinCommitTs > commit.CommitTs:
@@ -81,7 +81,7 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 			l.dispatch(newAbortRequest(id))
 		default:
 			if confirmedCount++; confirmedCount == len(participants) {
-				txn.checkedCommitTS = commit.CommitTs
+				txn.Leader.checkedCommitTS = commit.CommitTs
 				l.wakeWaiters(txn)
 			}
 		}
@@ -89,7 +89,7 @@ func (l *leader) checkLocks(r request, txn *preparedTxn, commit *wire.CommitRequ
 	for index, shard := range participants {
 		claimed := proof.GetPrewrite(commit.PrewriteProofs, index)
 		if shard == l.config.Group {
-			recordAnswer(shard, &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: txn.getCommitBound(claimed)})
+			recordAnswer(shard, &wire.TxnStatus{State: wire.TxnState_PREPARED, MinCommitTs: getCommitBound(txn, claimed)})
 		} else {
 			inspect := &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary, PrewriteProof: claimed.AppendTo(nil)}
 			l.inspectLock(shard, inspect, func(response *wire.Response) { recordAnswer(shard, response.GetStatus()) })

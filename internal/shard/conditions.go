@@ -20,7 +20,7 @@ func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) b
 	keys := appendConditionKeys(make([][]byte, 0, 4), prewrite)
 	if l.intents.coversKeys(math.MaxUint64, keys...) {
 		for _, key := range keys {
-			l.intents.conditionKeys[aliasKey(key)] = true
+			l.intents.conditionKeys[keyspace.AliasKey(key)] = true
 		}
 		l.waitForIntents(r)
 		return false
@@ -50,8 +50,8 @@ func appendConditionKeys(keys [][]byte, prewrite *wire.PrewriteRequest) [][]byte
 
 // isWrittenAfter includes the commits whose Finalize is not applied yet.
 func (l *leader) isWrittenAfter(key []byte, ts keyspace.Timestamp) bool {
-	for held := l.locks.getLocks(key); held != nil; held = held.next {
-		if held.txn.release.GetCommitTs() > ts {
+	for held := l.locks.GetLocks(key); held != nil; held = held.Next() {
+		if held.Txn.Release().GetCommitTs() > ts {
 			return true
 		}
 	}

@@ -72,23 +72,23 @@ func (c *contentionSummary) listTopKeys(now time.Duration) (keys []*wire.Contend
 	return keys
 }
 
-// listOldestLocks describes one lock of each of the oldest prepared transactions, oldest first.
-func (t *lockTable) listOldestLocks(now time.Duration) (locks []*wire.OldLock) {
+// listOldestLocks describes one lock of each of the oldest txns, oldest first.
+func listOldestLocks(txns []*preparedTxn, now time.Duration) (locks []*wire.OldLock) {
 	var oldest []*preparedTxn
-	for _, txn := range t.txns {
-		if len(txn.locks) == 0 || now-txn.createdAt < minReportedLockAge {
+	for _, txn := range txns {
+		if len(txn.Prewrite.Mutations) == 0 || now-txn.CreatedAt < minReportedLockAge {
 			continue
 		}
 		index := len(oldest)
-		for index > 0 && oldest[index-1].createdAt > txn.createdAt {
+		for index > 0 && oldest[index-1].CreatedAt > txn.CreatedAt {
 			index--
 		}
 		oldest = slices.Insert(oldest, index, txn)[:min(len(oldest)+1, maxReportedCount)]
 	}
 	for _, txn := range oldest {
 		locks = append(locks, &wire.OldLock{
-			Key: newKeyPrefix(txn.locks[0].mutation.Key), StartTs: txn.prewrite.StartTs, Primary: newKeyPrefix(txn.prewrite.Primary),
-			AgeMs: uint64((now - txn.createdAt).Milliseconds()), WaiterCount: uint32(len(txn.waiters)),
+			Key: newKeyPrefix(txn.Prewrite.Mutations[0].Key), StartTs: txn.Prewrite.StartTs, Primary: newKeyPrefix(txn.Prewrite.Primary),
+			AgeMs: uint64((now - txn.CreatedAt).Milliseconds()), WaiterCount: uint32(len(txn.Leader.waiters)),
 		})
 	}
 	return locks

@@ -40,16 +40,16 @@ func TestContentionSummarySeparatesLongKeysWithOnePrefix(t *testing.T) {
 }
 
 func TestListOldestLocks(t *testing.T) {
-	table := new(lockTable)
+	var txns []*preparedTxn
 	for _, second := range []uint64{5, 2, 6, 1, 4, 3} {
 		key := fmt.Appendf(nil, "key/%d", second)
-		txn := &preparedTxn{createdAt: time.Duration(second) * time.Second}
-		txn.prewrite.CopyFrom(&wire.PrewriteRequest{StartTs: second, Primary: key, Mutations: []*wire.Mutation{{Key: key}}})
-		table.add(txn)
+		txn := &preparedTxn{CreatedAt: time.Duration(second) * time.Second}
+		txn.Prewrite.CopyFrom(&wire.PrewriteRequest{StartTs: second, Primary: key, Mutations: []*wire.Mutation{{Key: key}}})
+		txns = append(txns, txn)
 	}
-	require.Empty(t, table.listOldestLocks(time.Second))
+	require.Empty(t, listOldestLocks(txns, time.Second))
 	var actual []string
-	for _, held := range table.listOldestLocks(10 * time.Second) {
+	for _, held := range listOldestLocks(txns, 10*time.Second) {
 		actual = append(actual, fmt.Sprintf("%s %d", held.Key.Data, held.AgeMs))
 	}
 	require.Equal(t, []string{"key/1 9000", "key/2 8000", "key/3 7000", "key/4 6000"}, actual)

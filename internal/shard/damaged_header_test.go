@@ -23,5 +23,5 @@ func TestOnlyReplicaOpensWithDamagedHeader(t *testing.T) {
 	applyCommand(t, s, &wire.ShardCommand{Prewrite: prepared})
 	beginCheckpoint(s)()
 	require.NoError(t, engine.CatchDamage(func() { s = h.openShard(storage.Space(1)) }))
-	require.NotNil(t, s.locks.getTxn(20), "the lock of the second checkpoint")
+	require.NotNil(t, s.locks.GetTxn(20), "the lock of the second checkpoint")
 }

@@ -37,7 +37,7 @@ func (s *Shard) evaluateDecision(command *wire.ShardCommand, record txnstate.Rec
 // any number of resolvers cost one command.
 func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
 	startTS := getDecisionID(command).StartTS
-	if txn := l.locks.getTxn(startTS); txn != nil {
+	if txn := l.locks.GetTxn(startTS); txn != nil {
 		l.decidePrepared(r, command, txn)
 	} else if before := l.getRecord(startTS); before.IsDecided() {
 		record, err := l.evaluateDecision(command, before)
@@ -59,33 +59,33 @@ func newAbortRequest(id txnstate.ID) request {
 }
 
 func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *preparedTxn) {
-	switch _, err := l.evaluateDecision(command, txn.record); {
+	switch _, err := l.evaluateDecision(command, txn.Record); {
 	case err != nil:
 		// The request names another primary, or finalizes the primary record.
 		l.proposeDecision(command, r)
-	case txn.isDeciding:
+	case txn.Leader.isDeciding:
 		l.waiterCount++ // Unlike other waiters, it is never refused.
-		txn.waiters = append(txn.waiters, r)
+		txn.Leader.waiters = append(txn.Leader.waiters, r)
 		l.requestProposalFor(r)
 	case command.Commit != nil && l.needsLockCheck(txn, command.Commit):
 		l.checkLocks(r, txn, command.Commit)
 	case command.Finalize != nil:
-		txn.isDeciding = true
+		txn.Leader.isDeciding = true
 		l.releaseEarly(r, command, txn)
 	default:
-		txn.isDeciding, txn.isAborting, txn.abortProposedAt = true, command.Abort != nil, l.config.Loop.Now()
+		txn.Leader.isDeciding, txn.Leader.isAborting, txn.Leader.abortProposedAt = true, command.Abort != nil, l.config.Loop.Now()
 		l.proposeDecision(command, r)
-		l.expediteCommand(&txn.prewrite.PrewriteRequest, command)
+		l.expediteCommand(&txn.Prewrite.PrewriteRequest, command)
 	}
 }
 
 // releaseEarly exposes the outcome in a Finalize before it is replicated: it is already a fact.
 // Unless somebody waits for the command, it shares the next entry instead of causing one.
 func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *preparedTxn) {
-	l.proposals.push(command, r, l.getCommittedValues(command).getSize())
+	l.queueCommand(command, r)
 	l.requestProposalFor(r)
-	l.notifyDecision(txn, command.Finalize.CommitTs) // It tells a first report from a repeated one by txn.release.
-	l.locks.release(txn, command.Finalize)
+	l.notifyDecision(txn, command.Finalize.CommitTs) // It tells a first report from a repeated one by txn.Release().
+	l.locks.ReleaseTxn(txn, command.Finalize)
 	l.lease.maxReleasedTS = max(l.lease.maxReleasedTS, command.Finalize.CommitTs)
 	l.wakeWaiters(txn)
 }

@@ -41,7 +41,7 @@ func (s *Shard) applyWatermarks(watermarks *wire.Watermarks) {
 // getRecordFloor returns the timestamp below which the shard has no prepared record and accepts
 // none, so that no version can still appear there. A released lock counts until its Finalize is
 // applied, since the next leader would have to resolve it again.
-func (s *Shard) getRecordFloor() uint64 { return s.locks.getOldestStartTS(s.watermarks.SafePoint) }
+func (s *Shard) getRecordFloor() uint64 { return s.locks.GetOldestStartTS(s.watermarks.SafePoint) }
 
 // getHorizon returns the timestamp below which this shard may have dropped its record of id. Above
 // it, a missing primary record proves that the transaction has not committed.

@@ -62,12 +62,16 @@ type harness struct {
 	primaryCalls        []func(*wire.Response)
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t *testing.T) *harness { return newHarnessWithBudgets(t, nil, nil) }
+
+// newHarnessWithBudgets accepts nil for the default budgets.
+func newHarnessWithBudgets(t *testing.T, leaderBudgets, followerBudgets *Budgets) *harness {
 	require.NotEqual(t, keyspace.LocateKey([]byte(localTag), 2), keyspace.LocateKey([]byte(remoteTag), 2))
 	h := &harness{t: t, loop: eventloop.NewScheduler(1)}
 	h.signer.GetOrCreateKey()
 	h.signer.RecordTimestamp(maxTimestamp) // As if every request had a timestamp proof.
-	h.leader, h.follower = h.openShard(engine.NewMemory().Space(1)), h.openShard(engine.NewMemory().Space(1))
+	h.leader = h.openShardWithBudgets(engine.NewMemory().Space(1), leaderBudgets)
+	h.follower = h.openShardWithBudgets(engine.NewMemory().Space(1), followerBudgets)
 	h.leader.StartLeading()
 	h.oracleCalls[0](1, nil)
 	h.oracleCalls = nil
@@ -76,12 +80,13 @@ func newHarness(t *testing.T) *harness {
 	return h
 }
 
-func (h *harness) openShard(space engine.Space) *Shard {
-	s := Open(Config{
+func (h *harness) openShard(space engine.Space) *Shard { return h.openShardWithBudgets(space, nil) }
+
+func (h *harness) openShardWithBudgets(space engine.Space, budgets *Budgets) *Shard {
+	return Open(Config{
 		Group: keyspace.LocateKey([]byte(localTag), 2), ShardCount: 2, Loop: h.loop, Space: space, Replica: h, Caller: h,
-		Budget: mvcc.NewBudget(64 << 20), Signer: &h.signer, Logger: slog.New(slog.DiscardHandler),
+		Budget: mvcc.NewBudget(64 << 20), Budgets: budgets, Signer: &h.signer, Logger: slog.New(slog.DiscardHandler),
 	})
-	return s
 }
 
 func (h *harness) RequestProposal()           { h.isProposalRequested = true }
@@ -140,13 +145,13 @@ func (h *harness) Respond(response *wire.Response) {
 // isReportableLockWaiter reports whether requestID is a read or scan among the waiters of a lock, or a prewrite or validation
 // among those of a lock that is 1 s old.
 func (h *harness) isReportableLockWaiter(requestID uint64) bool {
-	for _, txn := range h.leader.locks.txns {
-		if slices.ContainsFunc(txn.waiters, func(r request) bool {
+	for _, txn := range h.leader.locks.Txns() {
+		if slices.ContainsFunc(txn.Leader.waiters, func(r request) bool {
 			switch r.Request.Body.(type) {
 			case *wire.Request_Read, *wire.Request_Scan:
 				return r.Request.Id == requestID
 			case *wire.Request_Prewrite, *wire.Request_Validate, nil: // dropBody leaves either without a body.
-				return r.Request.Id == requestID && h.loop.Now()-txn.createdAt >= time.Second
+				return r.Request.Id == requestID && h.loop.Now()-txn.CreatedAt >= time.Second
 			}
 			return false
 		}) {
@@ -469,8 +474,8 @@ func describeValue(value []byte) string {
 func describeState(s *Shard) string {
 	sum, _ := s.Checksum(nil)
 	var startTimestamps []keyspace.Timestamp
-	for _, txn := range s.locks.txns {
-		startTimestamps = append(startTimestamps, txn.prewrite.StartTs)
+	for _, txn := range s.locks.Txns() {
+		startTimestamps = append(startTimestamps, txn.Prewrite.StartTs)
 	}
 	slices.Sort(startTimestamps)
 	return fmt.Sprint(sum, startTimestamps, s.leaseEnd, s.getRecordFloor())

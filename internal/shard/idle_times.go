@@ -19,21 +19,21 @@ const (
 )
 
 // getInheritedTTL returns the time after which the lock expires on a new leader.
-func (t *preparedTxn) getInheritedTTL() time.Duration {
-	return max(t.getTTL()-time.Duration(t.idleMs)*time.Millisecond, min(t.getTTL(), minInheritedTTL))
+func getInheritedTTL(t *preparedTxn) time.Duration {
+	return max(t.TTL()-time.Duration(t.IdleMs)*time.Millisecond, min(t.TTL(), minInheritedTTL))
 }
 
 // proposeIdleTimes replicates the idle times that are due.
 func (l *leader) proposeIdleTimes() {
 	var due []*wire.LockIdleTime
 	now := l.config.Loop.Now()
-	for _, txn := range l.locks.txns {
-		if txn.getTTL() <= minInheritedTTL || txn.isDeciding || now < txn.ttlStartedAt+txn.idleInterval {
+	for _, txn := range l.locks.Txns() {
+		if txn.TTL() <= minInheritedTTL || txn.Leader.isDeciding || now < txn.Leader.ttlStartedAt+txn.Leader.idleInterval {
 			continue
 		}
-		txn.idleInterval, txn.hasIdleTime = 2*(now-txn.ttlStartedAt), true
-		idleTime := txn.getTTL() - max(0, txn.expiresAt-now)
-		due = append(due, &wire.LockIdleTime{StartTs: txn.prewrite.StartTs, IdleMs: uint32(idleTime.Milliseconds())})
+		txn.Leader.idleInterval, txn.Leader.hasIdleTime = 2*(now-txn.Leader.ttlStartedAt), true
+		idleTime := txn.TTL() - max(0, txn.Leader.expiresAt-now)
+		due = append(due, &wire.LockIdleTime{StartTs: txn.Prewrite.StartTs, IdleMs: uint32(idleTime.Milliseconds())})
 	}
 	l.replicateIdleTimes(due)
 }
@@ -42,21 +42,4 @@ func (l *leader) replicateIdleTimes(idleTimes []*wire.LockIdleTime) {
 	if len(idleTimes) > 0 {
 		l.propose(&wire.ShardCommand{IdleTimes: idleTimes}, newInternalRequest(new(wire.Request)))
 	}
-}
-
-func (s *Shard) applyIdleTimes(idleTimes []*wire.LockIdleTime) {
-	for _, idleTime := range idleTimes {
-		if txn := s.locks.getTxn(idleTime.StartTs); txn != nil {
-			txn.idleMs = idleTime.IdleMs
-		}
-	}
-}
-
-func (s *Shard) listIdleTimes() (idleTimes []*wire.LockIdleTime) {
-	for _, txn := range s.locks.txns {
-		if txn.idleMs > 0 {
-			idleTimes = append(idleTimes, &wire.LockIdleTime{StartTs: txn.prewrite.StartTs, IdleMs: txn.idleMs})
-		}
-	}
-	return idleTimes
 }

@@ -22,7 +22,7 @@ func TestLockExpiresDespiteRepeatedLeaderChanges(t *testing.T) {
 	for _, termDuration := range []time.Duration{3 * time.Second, 7 * time.Second, 50 * time.Second} {
 		h := newHarness(t)
 		h.runScriptLine("prewrite txn=10 put=(a:1) ttl=60000")
-		for h.leader.locks.getTxn(10) != nil {
+		for h.leader.locks.GetTxn(10) != nil {
 			require.Less(t, h.loop.Now(), 2*time.Minute, "the lock remains with terms of %v", termDuration)
 			h.runFor(termDuration)
 			h.runScriptLine("change-leader")

@@ -66,11 +66,11 @@ func (s *Shard) StartLeading() {
 	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable(), activeWaiters: map[*request]struct{}{}}
 	l.intents.conditionKeys = map[string]bool{}
 	s.leader = l
-	for _, txn := range s.locks.txns {
+	for _, txn := range s.locks.Txns() {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
-		l.trackTxn(txn, txn.prewrite.StartTs+1)
-		txn.isInherited = true
-		txn.nextCheckAt, txn.statusDueAt = 0, 0 // Its Finalize may have gone to the earlier leader.
+		l.trackTxn(txn, txn.Prewrite.StartTs+1)
+		txn.Leader.isInherited = true
+		txn.Leader.nextCheckAt, txn.Leader.statusDueAt = 0, 0 // Its Finalize may have gone to the earlier leader.
 	}
 	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no
 	// commit that this leader takes part in.
@@ -82,7 +82,7 @@ func (s *Shard) StartLeading() {
 // StopLeading implements multiraft.StateMachine. It fails every unanswered request.
 func (s *Shard) StopLeading() {
 	l := s.leader
-	s.leader, s.locks.orderedKeys, s.locks.releasedPutKeys, s.locks.holderCache = nil, nil, nil, lockHolderCache{}
+	s.leader = nil
 	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed, l.watches.listPolls())
 	unanswered = slices.Concat(unanswered, l.repeats.deferred, l.repeats.due)
 	for _, entry := range l.proposals.entries {
@@ -91,10 +91,10 @@ func (s *Shard) StopLeading() {
 	for _, startTS := range slices.Sorted(maps.Keys(l.deciding)) {
 		unanswered = append(unanswered, l.deciding[startTS]...)
 	}
-	for _, txn := range s.locks.txns {
-		unanswered = append(unanswered, txn.waiters...)
-		txn.leaderTxnState = leaderTxnState{}
+	for _, txn := range s.locks.Txns() {
+		unanswered = append(unanswered, txn.Leader.waiters...)
 	}
+	s.locks.EndTerm()
 	unanswered = slices.Concat(unanswered, l.queue.paused, l.queue.deferred)
 	for entry := range l.queue.IterateEntries {
 		unanswered = append(unanswered, entry.Waiters...)

@@ -19,20 +19,20 @@ func (l *leader) migrateLegacyFence() {
 	if l.seal.MinStartTs == 0 {
 		l.proposeSeal(&wire.SealState{MinStartTs: fence, LostOutcomeHorizon: fence}, newInternalRequest(new(wire.Request)))
 	}
-	for _, txn := range l.locks.txns {
-		if id := txn.getID(); id.StartTS < fence && l.holdsKey(id.Primary) {
-			txn.isDeciding = true // Neither a request nor the TTL may decide it meanwhile.
-			l.searchLegacyCommit(txn, l.listOtherShards(txn.prewrite.Participants), false)
+	for _, txn := range l.locks.Txns() {
+		if id := txn.ID(); id.StartTS < fence && l.holdsKey(id.Primary) {
+			txn.Leader.isDeciding = true // Neither a request nor the TTL may decide it meanwhile.
+			l.searchLegacyCommit(txn, l.listOtherShards(txn.Prewrite.Participants), false)
 		}
 	}
 }
 
 // searchLegacyCommit asks shards, one at a time, for a commit of txn. mayBeCommitted means that an earlier one had no record.
 func (l *leader) searchLegacyCommit(txn *preparedTxn, shards []keyspace.GroupID, mayBeCommitted bool) {
-	id := txn.getID()
-	settled := &wire.SettledTxn{Txn: &wire.AuditedTxn{StartTs: id.StartTS, PrimaryHash: txn.record.PrimaryHash, Digest: txn.record.Digest}}
+	id := txn.ID()
+	settled := &wire.SettledTxn{Txn: &wire.AuditedTxn{StartTs: id.StartTS, PrimaryHash: txn.Record.PrimaryHash, Digest: txn.Record.Digest}}
 	if len(shards) == 0 {
-		if txn.isDeciding = mayBeCommitted; mayBeCommitted {
+		if txn.Leader.isDeciding = mayBeCommitted; mayBeCommitted {
 			settled.IsOutcomeUnknown = true
 			l.proposeSettledTxn(settled)
 		}
@@ -42,7 +42,7 @@ func (l *leader) searchLegacyCommit(txn *preparedTxn, shards []keyspace.GroupID,
 	l.inspectLock(shards[0], &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary}, func(response *wire.Response) {
 		l.config.Loop.After(resolveRetryDelay, func() {
 			switch status := response.GetStatus(); {
-			case !l.isCurrent() || l.isClosed() || l.locks.getTxn(id.StartTS) != txn:
+			case !l.isCurrent() || l.isClosed() || l.locks.GetTxn(id.StartTS) != txn:
 			case status == nil && response.Error.GetCode() != wire.ErrorCode_WRONG_PRIMARY:
 				l.searchLegacyCommit(txn, shards, mayBeCommitted)
 			case status.GetState() == wire.TxnState_COMMITTED && l.canCommitLock(txn, status.CommitTs):
@@ -57,7 +57,7 @@ func (l *leader) searchLegacyCommit(txn *preparedTxn, shards []keyspace.GroupID,
 
 // canCommitLock is false if a repeated prewrite has replaced the lost lock of txn after a write at or above commitTS.
 func (l *leader) canCommitLock(txn *preparedTxn, commitTS keyspace.Timestamp) bool {
-	return !slices.ContainsFunc(txn.prewrite.Mutations, func(mutation *wire.Mutation) bool {
+	return !slices.ContainsFunc(txn.Prewrite.Mutations, func(mutation *wire.Mutation) bool {
 		return mutation.Blind && !isAdd(mutation) && l.store.ChangedSince(mutation.Key, commitTS-1)
 	})
 }

@@ -14,16 +14,16 @@ func (l *leader) handleListLocks(r request, list *wire.ListLocksRequest) {
 	}
 	var oldest *preparedTxn
 	for held := range l.iterateListedLocks(list) {
-		isBlocking := held.txn.release == nil && held.txn.prewrite.StartTs < list.WriterStartTs
-		isBlocking = isBlocking && (!list.IsSnapshotRead || held.txn.mayCommitBy(list.WriterStartTs))
-		if isBlocking && (oldest == nil || held.txn.createdAt < oldest.createdAt) {
-			oldest = held.txn
+		isBlocking := held.Txn.Release() == nil && held.Txn.Prewrite.StartTs < list.WriterStartTs
+		isBlocking = isBlocking && (!list.IsSnapshotRead || held.Txn.MayCommitBy(list.WriterStartTs))
+		if isBlocking && (oldest == nil || held.Txn.CreatedAt < oldest.CreatedAt) {
+			oldest = held.Txn
 		}
 	}
 	response := new(wire.ListLocksResponse)
 	if oldest != nil {
-		age := l.config.Loop.Now() - oldest.createdAt
-		response.Transactions = []*wire.TxnLocks{{StartTs: oldest.prewrite.StartTs, Primary: oldest.prewrite.Primary, AgeMs: uint64(age.Milliseconds())}}
+		age := l.config.Loop.Now() - oldest.CreatedAt
+		response.Transactions = []*wire.TxnLocks{{StartTs: oldest.Prewrite.StartTs, Primary: oldest.Prewrite.Primary, AgeMs: uint64(age.Milliseconds())}}
 	}
 	r.Reply(&wire.Response{Body: &wire.Response_Locks{Locks: response}})
 }
@@ -32,12 +32,12 @@ func (l *leader) handleListLocks(r request, list *wire.ListLocksRequest) {
 func (l *leader) iterateListedLocks(list *wire.ListLocksRequest) iter.Seq[*lock] {
 	return func(yield func(*lock) bool) {
 		for _, key := range list.Keys {
-			if held := l.locks.getLocks(key); held != nil && !isAdd(held.mutation) && !yield(held) {
+			if held := l.locks.GetLocks(key); held != nil && !isAdd(held.Mutation) && !yield(held) {
 				return
 			}
 		}
 		for _, key := range list.ReadKeys {
-			for held := l.locks.getLocks(key); held != nil; held = held.next {
+			for held := l.locks.GetLocks(key); held != nil; held = held.Next() {
 				if !yield(held) {
 					return
 				}
@@ -45,7 +45,7 @@ func (l *leader) iterateListedLocks(list *wire.ListLocksRequest) iter.Seq[*lock]
 		}
 		lockCount := 0
 		for _, keyRange := range list.ReadRanges {
-			for held := range l.locks.iterateRange(keyRange.GetStart(), keyRange.GetEnd()) {
+			for held := range l.locks.IterateRange(keyRange.GetStart(), keyRange.GetEnd()) {
 				if lockCount++; lockCount > maxScanEntryCount || !yield(held) {
 					return
 				}

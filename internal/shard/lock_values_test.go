@@ -11,6 +11,7 @@ import (
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func beginCheckpoint(s *Shard) (finish func()) {
 func newMixedPrewrite(startTS keyspace.Timestamp) *wire.PrewriteRequest {
 	prewrite := newRemotePrimaryPrewrite(startTS, 0)
 	prewrite.Mutations = nil
-	for index, size := range []int{0, largeValueSize, 1, minStorableValueSize, 0} {
+	for index, size := range []int{0, largeValueSize, 1, locktable.MinStorableValueSize, 0} {
 		prewrite.Mutations = append(prewrite.Mutations, &wire.Mutation{
 			Operation: wire.Operation_PUT, Key: fmt.Append(nil, localTag, startTS, index), Value: bytes.Repeat([]byte{byte('a' + index)}, size),
 		})
@@ -76,7 +77,7 @@ func TestDecisionAppliesTheValuesOfItsLocksAtAnyStageOfACheckpoint(t *testing.T)
 					finishCheckpoint()
 				case 'r':
 					s.Close()
-					require.Zero(t, s.config.Budgets.residentValueBytes.Load())
+					require.Zero(t, s.config.Budgets.locks.ResidentValueSize())
 					s = h.openShard(s.config.Space)
 				case 'c':
 					applyCommand(t, s, &wire.ShardCommand{Finalize: newFinalize(prewrite, wire.TxnState_COMMITTED)})
@@ -98,7 +99,7 @@ func TestReadOfAReleasedLockReturnsItsStoredValue(t *testing.T) {
 	h, prewrite := newHarness(t), newMixedPrewrite(10)
 	h.exchangeRequest("prewrite", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite.CloneVT()}})
 	beginCheckpoint(h.leader)()
-	h.leader.locks.release(h.leader.locks.getTxn(10), newFinalize(prewrite, wire.TxnState_COMMITTED))
+	h.leader.locks.ReleaseTxn(h.leader.locks.GetTxn(10), newFinalize(prewrite, wire.TxnState_COMMITTED))
 	for _, mutation := range prewrite.Mutations {
 		var value wire.Value
 		require.Nil(t, h.leader.leader.readKey(mutation.Key, 20, &value))
@@ -107,14 +108,13 @@ func TestReadOfAReleasedLockReturnsItsStoredValue(t *testing.T) {
 }
 
 func TestReplicaWithTooManyLocksIsFullUntilACheckpointReleasesTheirValues(t *testing.T) {
-	s := newHarness(t).follower
-	s.config.Budgets = NewBudgets(testMemoryLimit)
+	s := newHarnessWithBudgets(t, nil, NewBudgets(testMemoryLimit)).follower
 	for startTS := keyspace.Timestamp(10); !s.IsFull(); startTS++ {
 		require.Less(t, startTS, keyspace.Timestamp(30))
 		applyCommand(t, s, &wire.ShardCommand{Prewrite: newRemotePrimaryPrewrite(startTS, keyspace.MaxValueSize)})
 	}
 	require.True(t, s.NeedsCheckpoint())
-	value := weak.Make(&s.locks.getTxn(10).prewrite.Mutations[0].Value[0])
+	value := weak.Make(&s.locks.GetTxn(10).Prewrite.Mutations[0].Value[0])
 	beginCheckpoint(s)()
 	runtime.GC()
 	require.Nil(t, value.Value())

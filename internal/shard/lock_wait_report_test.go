@@ -56,12 +56,12 @@ func TestValidationBehindAReleasedLockIsNotReported(t *testing.T) {
 	finalize := newFinalize(prewrite, wire.TxnState_COMMITTED)
 	finalize.DecisionProof = h.signer.SignDecision(describeFinalize(finalize, prewrite.Participants))
 	h.exchangeRequest("finalize", &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}})
-	holder := h.leader.locks.getTxn(holderStartTS)
-	require.NotNil(t, holder.release)
+	holder := h.leader.locks.GetTxn(holderStartTS)
+	require.NotNil(t, holder.Release())
 
 	validate := &wire.ValidateRequest{StartTs: holderStartTS - 1, CommitTs: finalize.CommitTs + 1, Keys: [][]byte{prewrite.Mutations[0].Key}}
 	require.Empty(t, h.exchangeRequest("waiter", &wire.Request{Body: &wire.Request_Validate{Validate: validate}}))
-	require.Len(t, holder.waiters, 1)
+	require.Len(t, holder.Leader.waiters, 1)
 	h.loop.Advance(4 * lockWaitReportDelay)
 	require.Empty(t, h.lockWaitLabels)
 }

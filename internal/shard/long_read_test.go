@@ -106,7 +106,7 @@ func TestScanWaitsForALockAmongTheKeysThatItSkips(t *testing.T) {
 		Mutations: []*wire.Mutation{{Operation: wire.Operation_PUT, Key: key}},
 	}}})
 	h.replicate()
-	held := h.leader.locks.getLocks(key)
+	held := h.leader.locks.GetLocks(key)
 	require.NotNil(t, held, "%q", h.output)
 	scan := &wire.ScanRequest{Ts: h.leader.leaseEnd - 1, Range: &wire.KeyRange{Start: []byte(localTag + "b")}, Limit: 1}
 	h.sendLabelled("scan", &wire.Request{Body: &wire.Request_Scan{Scan: scan}})

@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -36,7 +36,7 @@ func (l *leader) planOnePhase(command *wire.ShardCommand) {
 // applyOnePhase commits the transaction that result created. It leaves it prepared if one of its
 // adds or blind writes would precede a version that was applied after the leader chose commitTS.
 func (s *Shard) applyOnePhase(result prewriteResult, commitTS keyspace.Timestamp) prewriteResult {
-	prewrite := &result.created.prewrite
+	prewrite := &result.created.Prewrite
 	for _, mutation := range prewrite.Mutations {
 		if (mutation.Blind || mutation.Operation == wire.Operation_ADD) && s.store.ChangedSince(mutation.Key, commitTS-1) {
 			return result
@@ -44,7 +44,7 @@ func (s *Shard) applyOnePhase(result prewriteResult, commitTS keyspace.Timestamp
 	}
 	commit := &wire.CommitRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, CommitTs: commitTS}
 	record, err := txnstate.DecideCommit(commit, result.record, s.watermarks.Horizon)
-	s.storeDecision(result.created.getID(), record)
+	s.storeDecision(result.created.ID(), record)
 	return prewriteResult{record: record, err: err}
 }
 
@@ -58,7 +58,7 @@ func (l *leader) waitForIntents(r request) { l.park(&l.intents.waiters, len(l.in
 
 // delaysCondition reports whether prewrite writes one of conditionKeys.
 func (t *intentTable) delaysCondition(prewrite *wire.PrewriteRequest) bool {
-	return len(t.conditionKeys) > 0 && slices.ContainsFunc(prewrite.Mutations, func(m *wire.Mutation) bool { return t.conditionKeys[aliasKey(m.Key)] })
+	return len(t.conditionKeys) > 0 && slices.ContainsFunc(prewrite.Mutations, func(m *wire.Mutation) bool { return t.conditionKeys[keyspace.AliasKey(m.Key)] })
 }
 
 // coversRange reports whether an intent may write a key in [start, end) at or below ts.
@@ -67,17 +67,11 @@ func (t *intentTable) coversRange(ts keyspace.Timestamp, start, end []byte) bool
 		if command.OnePhaseCommitTs > ts {
 			break
 		}
-		if hasMutationInRange(command.Prewrite.Mutations, start, end) {
+		if locktable.HasMutationInRange(command.Prewrite.Mutations, start, end) {
 			return true
 		}
 	}
 	return false
-}
-
-// hasMutationInRange reports whether mutations, which are in key order, have a key in [start, end). An empty end means no upper bound.
-func hasMutationInRange(mutations []*wire.Mutation, start, end []byte) bool {
-	index, _ := slices.BinarySearchFunc(mutations, start, func(m *wire.Mutation, key []byte) int { return bytes.Compare(m.Key, key) })
-	return index < len(mutations) && (len(end) == 0 || bytes.Compare(mutations[index].Key, end) < 0)
 }
 
 // coversKeys is like coversRange for single keys.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -74,13 +73,11 @@ func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
 		}
 	}
 	s.prefetchLocks()
-	for _, txn := range s.locks.freeList[max(len(s.locks.freeList)-prewriteCount, 0):] {
-		prefetch.Object(txn)
-	}
+	s.locks.PrefetchFreeTxns(prewriteCount)
 	for _, startTS := range p.decided {
-		if txn := s.locks.getTxn(startTS); txn != nil {
-			s.locks.byKey.prefetchBucket(txn.inlineLock[0].node.hash)
-			p.storeKeys = appendKeys(p.storeKeys, txn.prewrite.Mutations)
+		if txn := s.locks.GetTxn(startTS); txn != nil {
+			s.locks.PrefetchRemoval(txn)
+			p.storeKeys = appendKeys(p.storeKeys, txn.Prewrite.Mutations)
 		}
 	}
 	writeCount := len(p.storeKeys)
@@ -110,13 +107,13 @@ func prefetchOrigins(commands []*wire.ShardCommand, origins []request) {
 }
 
 func (s *Shard) prefetchPrewrite(prewrite *wire.PrewriteRequest) {
-	s.locks.byStartTS.prefetchBucket(hashStartTS(prewrite.StartTs))
+	s.locks.PrefetchTxnBucket(prewrite.StartTs)
 	prefetch.Bytes(prewrite.Primary)
 	s.prefetcher.lockKeys = appendKeys(s.prefetcher.lockKeys, prewrite.Mutations)
 }
 
 func (s *Shard) prefetchDecision(startTS keyspace.Timestamp, primary []byte) {
-	s.locks.byStartTS.prefetchBucket(hashStartTS(startTS))
+	s.locks.PrefetchTxnBucket(startTS)
 	prefetch.Bytes(primary)
 	s.prefetcher.decided = append(s.prefetcher.decided, startTS)
 }
@@ -124,10 +121,10 @@ func (s *Shard) prefetchDecision(startTS keyspace.Timestamp, primary []byte) {
 // prefetchLocks loads the decided transactions and the buckets of the lock keys.
 func (s *Shard) prefetchLocks() {
 	for _, startTS := range s.prefetcher.decided {
-		s.locks.byStartTS.prefetchElement(hashStartTS(startTS))
+		s.locks.PrefetchTxn(startTS)
 	}
 	for _, key := range s.prefetcher.lockKeys {
-		s.locks.byKey.prefetchBucket(maphash.Bytes(keySeed, key))
+		s.locks.PrefetchKeyBucket(key)
 	}
 }
 

@@ -65,7 +65,7 @@ func TestCounterIsReadFromTheDiskBeforeItsPrewriteIsProposed(t *testing.T) {
 	require.Nil(t, h.leader.store.PlanPreload([][]byte{key}, 10), "%q", h.output)
 	require.Empty(t, h.output)
 	h.replicate()
-	require.NotNil(t, h.leader.locks.getLocks(key))
+	require.NotNil(t, h.leader.locks.GetLocks(key))
 }
 
 func TestScanFromTheDiskDelaysNoOtherRequest(t *testing.T) {

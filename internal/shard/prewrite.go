@@ -50,13 +50,13 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		return
 	}
 	for _, mutation := range prewrite.Mutations {
-		for held := l.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation); held = held.next {
-			if prewrite.FailFast && l.isConflictLikely(getReadTS(prewrite, mutation), mutation, held.txn) {
+		for held := l.locks.GetLocks(mutation.Key); held != nil && held.Excludes(mutation); held = held.Next() {
+			if prewrite.FailFast && l.isConflictLikely(getReadTS(prewrite, mutation), mutation, held.Txn) {
 				l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "is locked by a transaction that can commit only after this one started"))
 				return
 			}
-			if held.txn.release == nil {
-				if !l.startHolderQuery(r, mutation, held.txn) {
+			if held.Txn.Release() == nil {
+				if !l.startHolderQuery(r, mutation, held.Txn) {
 					l.waitOrConflict(r, prewrite.StartTs, held)
 				}
 				return
@@ -87,8 +87,8 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 // isConflictLikely reports whether mutation, whose key was read at readTS, will conflict
 // unless holder aborts, and nothing suggests that it will. See journal/latency-tail.md.
 func (l *leader) isConflictLikely(readTS keyspace.Timestamp, mutation *wire.Mutation, holder *preparedTxn) bool {
-	return mutation.Operation != wire.Operation_ADD && !mutation.Blind && !holder.mayCommitBy(readTS) &&
-		holder.release.GetState() != wire.TxnState_ABORTED && !l.isExpired(holder)
+	return mutation.Operation != wire.Operation_ADD && !mutation.Blind && !holder.MayCommitBy(readTS) &&
+		holder.Release().GetState() != wire.TxnState_ABORTED && !l.isExpired(holder)
 }
 
 // getMinCommitTS returns the lowest commit timestamp for prewrite that no read so far has missed.
@@ -104,7 +104,7 @@ func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 	}
 	for index, mutation := range prewrite.Mutations {
 		s.prefetchMutations(prewrite.Mutations, index)
-		if held := s.locks.getLocks(mutation.Key); held != nil && held.excludes(mutation) {
+		if held := s.locks.GetLocks(mutation.Key); held != nil && held.Excludes(mutation) {
 			return prewriteResult{isLocked: true}
 		}
 		if err := s.checkVersions(prewrite, mutation); err != nil {
@@ -112,7 +112,7 @@ func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
 		}
 	}
 	s.recordApplicationWrite(prewrite)
-	return prewriteResult{record: record, created: s.storePrepared(prewrite, record)}
+	return prewriteResult{record: record, created: s.locks.Add(prewrite, record, s.appliedAt)}
 }
 
 // checkVersions returns an error if the committed versions of its key rule out mutation.
@@ -147,14 +147,14 @@ func (l *leader) completePrewrite(r request, result prewriteResult) {
 	if result.created != nil {
 		l.trackTxn(result.created, minCommitTS)
 		for _, mutation := range prewrite.Mutations {
-			delete(l.reservations.owners, aliasKey(mutation.Key)) // The lock replaces the reservation.
+			delete(l.reservations.owners, keyspace.AliasKey(mutation.Key)) // The lock replaces the reservation.
 		}
 	}
 	response := l.buildRecordResponse(txnstate.ID{StartTS: prewrite.StartTs, Primary: prewrite.Primary}, result.record, nil)
 	status := response.GetStatus()
 	status.Participants, status.MinCommitTs = nil, minCommitTS
 	if result.record.State == wire.TxnState_PREPARED {
-		status.PrewriteCode = proof.SignPrewrite(l.locks.getTxn(prewrite.StartTs).prewrite.ProofSecret, minCommitTS).Code
+		status.PrewriteCode = proof.SignPrewrite(l.locks.GetTxn(prewrite.StartTs).Prewrite.ProofSecret, minCommitTS).Code
 	}
 	if result.record.State == wire.TxnState_PREPARED && l.lease.maxTS > prewrite.StartTs {
 		// The sender's own proof may not cover the commit timestamp.

@@ -68,9 +68,9 @@ func TestLaterLeaderVerifiesThePrewriteProofOfANodeWithoutAKey(t *testing.T) {
 	h.leader.config.Signer = new(proof.Signer)
 	status := h.callLeader(newPrewriteRequest(10, primary)).GetStatus()
 	h.changeLeader()
-	txn := h.leader.locks.getTxn(10)
-	require.Equal(t, status.MinCommitTs, txn.getCommitBound(proof.Prewrite{MinCommitTS: status.MinCommitTs, Code: status.PrewriteCode}))
-	require.Greater(t, txn.getCommitBound(proof.SignPrewrite(0, status.MinCommitTs)), maxTimestamp)
+	txn := h.leader.locks.GetTxn(10)
+	require.Equal(t, status.MinCommitTs, getCommitBound(txn, proof.Prewrite{MinCommitTS: status.MinCommitTs, Code: status.PrewriteCode}))
+	require.Greater(t, getCommitBound(txn, proof.SignPrewrite(0, status.MinCommitTs)), maxTimestamp)
 }
 
 func TestLockOfAnEarlierVersionCommitsWithoutAProof(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/freelist"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -51,7 +52,7 @@ type commandPosition struct {
 func (q *proposalQueue) push(command *wire.ShardCommand, origin request, valueSize int) {
 	size := command.SizeVT()
 	if last := len(q.entries) - 1; last < q.inFlightCount || len(q.entries[last].data)+q.entries[last].valueSize+size+valueSize > maxEntrySize {
-		q.entries = append(q.entries, takeFree(&q.freeList))
+		q.entries = append(q.entries, freelist.Take(&q.freeList))
 	}
 	entry := q.entries[len(q.entries)-1]
 	entry.valueSize += valueSize
@@ -133,6 +134,11 @@ func (s *Shard) TakeProposal() []byte {
 
 // propose queues command for the next entry and asks for that entry.
 func (l *leader) propose(command *wire.ShardCommand, origin request) {
-	l.proposals.push(command, origin, l.getCommittedValues(command).getSize())
+	l.queueCommand(command, origin)
 	l.config.Replica.RequestProposal()
+}
+
+func (l *leader) queueCommand(command *wire.ShardCommand, origin request) {
+	valueSize, _ := l.measureCommittedValues(command)
+	l.proposals.push(command, origin, valueSize)
 }

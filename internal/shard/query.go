@@ -70,28 +70,28 @@ func (l *leader) answerQuery(r request) {
 		r.Reply(response)
 		return
 	}
-	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.getTxn(id.StartTS))
+	response.GetStatus().LockExpired = record.State == wire.TxnState_PREPARED && l.isExpired(l.locks.GetTxn(id.StartTS))
 	if inspect := r.Request.GetInspectLock(); inspect != nil && record.State == wire.TxnState_PREPARED {
-		txn := l.locks.getTxn(id.StartTS)
-		response.GetStatus().MinCommitTs = txn.getCommitBound(proof.GetPrewrite(inspect.PrewriteProof, 0))
+		txn := l.locks.GetTxn(id.StartTS)
+		response.GetStatus().MinCommitTs = getCommitBound(txn, proof.GetPrewrite(inspect.PrewriteProof, 0))
 	}
 	r.Reply(response)
 }
 
 // listLocks returns one page of the locks. Released locks block nobody and are left out.
 func (l *leader) listLocks(list *wire.ListLocksRequest) *wire.ListLocksResponse {
-	txns := slices.DeleteFunc(slices.Clone(l.locks.txns), func(txn *preparedTxn) bool {
-		return txn.release != nil || txn.prewrite.StartTs < list.MinStartTs
+	txns := slices.DeleteFunc(slices.Clone(l.locks.Txns()), func(txn *preparedTxn) bool {
+		return txn.Release() != nil || txn.Prewrite.StartTs < list.MinStartTs
 	})
-	slices.SortFunc(txns, func(a, b *preparedTxn) int { return cmp.Compare(a.prewrite.StartTs, b.prewrite.StartTs) })
+	slices.SortFunc(txns, func(a, b *preparedTxn) int { return cmp.Compare(a.Prewrite.StartTs, b.Prewrite.StartTs) })
 	response, size := new(wire.ListLocksResponse), 0
 	for _, txn := range txns {
 		if response.More = size >= maxResponseSize; response.More {
 			break
 		}
-		age := l.config.Loop.Now() - txn.createdAt
-		listed := &wire.TxnLocks{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, AgeMs: uint64(age.Milliseconds())}
-		for _, mutation := range txn.prewrite.Mutations {
+		age := l.config.Loop.Now() - txn.CreatedAt
+		listed := &wire.TxnLocks{StartTs: txn.Prewrite.StartTs, Primary: txn.Prewrite.Primary, AgeMs: uint64(age.Milliseconds())}
+		for _, mutation := range txn.Prewrite.Mutations {
 			listed.Keys = append(listed.Keys, mutation.Key)
 		}
 		response.Transactions = append(response.Transactions, listed)

@@ -61,8 +61,8 @@ func (l *leader) hasUndecidedWrite(key []byte) bool {
 }
 
 func (l *leader) hasUndecidedLock(key []byte) bool {
-	for held := l.locks.getLocks(key); held != nil; held = held.next {
-		if held.txn.release == nil {
+	for held := l.locks.GetLocks(key); held != nil; held = held.Next() {
+		if held.Txn.Release() == nil {
 			return true
 		}
 	}
@@ -92,11 +92,11 @@ func (l *leader) readKeys(keys [][]byte, ts keyspace.Timestamp, isPreloaded bool
 func (l *leader) readKey(key []byte, ts keyspace.Timestamp, value *wire.Value) *lock {
 	version := l.store.Get(key, ts)
 	value.Value, value.Found, value.Changed = append(value.Value[:0], version.Value...), version.Found, version.Changed
-	for held := l.locks.getLocks(key); held != nil; held = held.next {
+	for held := l.locks.GetLocks(key); held != nil; held = held.Next() {
 		switch {
-		case !held.txn.mayCommitBy(ts):
-			value.Changed = value.Changed || held.txn.release.GetState() == wire.TxnState_COMMITTED
-		case held.txn.release == nil:
+		case !held.Txn.MayCommitBy(ts):
+			value.Changed = value.Changed || held.Txn.Release().GetState() == wire.TxnState_COMMITTED
+		case held.Txn.Release() == nil:
 			return held
 		default:
 			l.overlayLock(value, held)
@@ -107,10 +107,10 @@ func (l *leader) readKey(key []byte, ts keyspace.Timestamp, value *wire.Value) *
 }
 
 func (l *leader) overlayLock(value *wire.Value, held *lock) {
-	mutation := held.mutation
+	mutation := held.Mutation
 	if mutation.Operation == wire.Operation_ADD && value.Found {
 		binary.LittleEndian.PutUint64(value.Value, binary.LittleEndian.Uint64(value.Value)+binary.LittleEndian.Uint64(mutation.Value))
 		return
 	}
-	value.Value, value.Found = append(value.Value[:0], l.getMutationValue(held.txn, mutation)...), mutation.Operation != wire.Operation_DELETE
+	value.Value, value.Found = append(value.Value[:0], l.locks.GetMutationValue(held.Txn, mutation)...), mutation.Operation != wire.Operation_DELETE
 }

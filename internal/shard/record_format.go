@@ -45,7 +45,7 @@ var _ multiraft.ChangeTracker = (*Shard)(nil)
 
 // TakeChanges implements multiraft.ChangeTracker.
 func (s *Shard) TakeChanges(visit func(start, end []byte)) {
-	s.putLockValues() // They are changes of the checkpoint that follows.
+	s.locks.StoreValues() // They are changes of the checkpoint that follows.
 	s.store.TakeChanges(visit)
 }
 

@@ -12,8 +12,8 @@ import (
 
 // getRecord returns the applied record of the transaction that started at startTS.
 func (s *Shard) getRecord(startTS keyspace.Timestamp) txnstate.Record {
-	if txn := s.locks.getTxn(startTS); txn != nil {
-		return txn.record
+	if txn := s.locks.GetTxn(startTS); txn != nil {
+		return txn.Record
 	}
 	outcome, found := s.store.GetOutcome(startTS)
 	if !found {
@@ -44,16 +44,6 @@ func decodeAbortReason(outcome mvcc.Outcome) *wire.AbortReason {
 	return reason
 }
 
-func (s *Shard) storePrepared(prewrite *wire.PrewriteRequest, record txnstate.Record) *preparedTxn {
-	txn := takeFree(&s.locks.freeList)
-	s.copyPrewrite(txn, prewrite)
-	record.Participants = txn.prewrite.Participants
-	txn.record, txn.createdAt = record, s.appliedAt
-	s.locks.add(txn)
-	s.chargeLocks(txn)
-	return txn
-}
-
 // storeDecision records the outcome of id, which had none, and replaces its locks by versions if
 // it committed.
 func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
@@ -78,7 +68,7 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	if s.leader != nil {
 		s.leader.cancelAdmission(id.StartTS)
 	}
-	txn := s.locks.getTxn(id.StartTS)
+	txn := s.locks.GetTxn(id.StartTS)
 	if txn == nil {
 		if isPrimary && id.StartTS < s.watermarks.SafePoint {
 			s.lateAborts.add(id.StartTS, s.watermarks.SafePoint)
@@ -88,14 +78,11 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 	if isCommitted {
 		s.storeVersions(txn, record.CommitTS)
 	}
-	s.locks.remove(txn)
-	s.refundLocks(txn)
-	if txn.values != nil && txn.values.isCheckpointed {
-		s.store.DeleteLockValues(id.StartTS)
-	}
+	s.locks.Remove(txn)
+	s.locks.DeleteStoredValues(txn)
 	if s.leader != nil {
 		if isCommitted {
-			s.leader.recordCommitInQueue(&txn.prewrite.PrewriteRequest, record.CommitTS)
+			s.leader.recordCommitInQueue(&txn.Prewrite.PrewriteRequest, record.CommitTS)
 		}
 		s.leader.notifyDecision(txn, record.CommitTS)
 		s.leader.wakeWaiters(txn)
@@ -103,7 +90,7 @@ func (s *Shard) storeDecision(id txnstate.ID, record txnstate.Record) {
 }
 
 func (s *Shard) storeVersions(txn *preparedTxn, commitTS keyspace.Timestamp) {
-	mutations := txn.prewrite.Mutations
+	mutations := txn.Prewrite.Mutations
 	for index, mutation := range mutations {
 		s.prefetchMutations(mutations, index)
 		s.storeOrSkipVersion(txn, mutation, commitTS)
@@ -116,7 +103,7 @@ func (s *Shard) storeVersions(txn *preparedTxn, commitTS keyspace.Timestamp) {
 func (s *Shard) storeVersion(txn *preparedTxn, mutation *wire.Mutation, commitTS keyspace.Timestamp) {
 	switch mutation.Operation {
 	case wire.Operation_PUT:
-		s.store.Put(mutation.Key, s.getMutationValue(txn, mutation), commitTS)
+		s.store.Put(mutation.Key, s.locks.GetMutationValue(txn, mutation), commitTS)
 	case wire.Operation_DELETE:
 		s.store.Delete(mutation.Key, commitTS)
 	case wire.Operation_ADD:

@@ -36,7 +36,7 @@ func (l *leader) checkRegisteredReads(prewrite *wire.PrewriteRequest) *wire.Erro
 	if prewrite.ReadSetDigest == 0 {
 		return nil
 	}
-	if txn := l.locks.getTxn(prewrite.StartTs); txn != nil && txn.prewrite.ReadSetDigest == prewrite.ReadSetDigest {
+	if txn := l.locks.GetTxn(prewrite.StartTs); txn != nil && txn.Prewrite.ReadSetDigest == prewrite.ReadSetDigest {
 		return nil // The leader that created the record has checked these reads.
 	}
 	switch l.registeredReads.Check(prewrite.StartTs, readregistry.Digest(prewrite.ReadSetDigest)) {

@@ -58,17 +58,17 @@ type Report struct {
 func (s *Shard) Report() Report {
 	s.backgroundMutex.Lock()
 	defer s.backgroundMutex.Unlock()
-	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.lockCount, Counters: s.counters, WriteLatency: s.writeLatency.encode()}
+	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.LockCount(), Counters: s.counters, WriteLatency: s.writeLatency.encode()}
 	if s.HasSkipped() {
 		report.RecordFloor = s.skipped.recordFloor
 	}
-	for _, txn := range s.locks.txns {
-		report.OldestLockAge = max(report.OldestLockAge, s.config.Loop.Now()-txn.createdAt)
+	for _, txn := range s.locks.Txns() {
+		report.OldestLockAge = max(report.OldestLockAge, s.config.Loop.Now()-txn.CreatedAt)
 	}
 	if s.leader != nil {
 		now := s.config.Loop.Now()
 		report.IsClosed = s.leader.isClosed()
-		report.OldestLocks, report.ContendedKeys = s.locks.listOldestLocks(now), s.leader.contention.listTopKeys(now)
+		report.OldestLocks, report.ContendedKeys = listOldestLocks(s.locks.Txns(), now), s.leader.contention.listTopKeys(now)
 	}
 	return report
 }

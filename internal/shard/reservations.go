@@ -32,8 +32,8 @@ func (l *leader) isTaken(key []byte, ts keyspace.Timestamp, owner uint64) bool {
 	if l.reservations.isReservedByOther(key, owner) {
 		return true
 	}
-	for held := l.locks.getLocks(key); held != nil; held = held.next {
-		if held.txn.release.GetState() != wire.TxnState_ABORTED {
+	for held := l.locks.GetLocks(key); held != nil; held = held.Next() {
+		if held.Txn.Release().GetState() != wire.TxnState_ABORTED {
 			return true
 		}
 	}
@@ -44,9 +44,9 @@ func (l *leader) isTaken(key []byte, ts keyspace.Timestamp, owner uint64) bool {
 // A coordinator reports a failed commit once it has sent the abort, and the rerun must not skip the entries of that
 // attempt. The scan cannot ignore the lock, because a change of leader can discard the abort.
 func (l *leader) findAbortingLock(key []byte, arrivedAt time.Duration) *lock {
-	for held := l.locks.getLocks(key); held != nil; held = held.next {
-		_, hasEarlyAbort := l.deciding[held.txn.prewrite.StartTs] // It arrived before the prewrite was applied.
-		if held.txn.release == nil && (hasEarlyAbort || held.txn.isAborting && held.txn.abortProposedAt <= arrivedAt) {
+	for held := l.locks.GetLocks(key); held != nil; held = held.Next() {
+		_, hasEarlyAbort := l.deciding[held.Txn.Prewrite.StartTs] // It arrived before the prewrite was applied.
+		if held.Txn.Release() == nil && (hasEarlyAbort || held.Txn.Leader.isAborting && held.Txn.Leader.abortProposedAt <= arrivedAt) {
 			return held
 		}
 	}
@@ -55,8 +55,8 @@ func (l *leader) findAbortingLock(key []byte, arrivedAt time.Duration) *lock {
 
 // isFreeReleasedPut reports whether held is a committed put that a skip-locked scan of owner at ts may return.
 func (l *leader) isFreeReleasedPut(held *lock, ts keyspace.Timestamp, owner uint64) bool {
-	key := held.mutation.Key
-	return held.isReleasedPut() && held.txn.mayCommitBy(ts) && !l.reservations.isReservedByOther(key, owner) && !l.intents.coversKeys(ts, key)
+	key := held.Mutation.Key
+	return held.IsReleasedPut() && held.Txn.MayCommitBy(ts) && !l.reservations.isReservedByOther(key, owner) && !l.intents.coversKeys(ts, key)
 }
 
 func (t *reservationTable) isReservedByOther(key []byte, owner uint64) bool {
@@ -79,7 +79,7 @@ func (l *leader) reserveEntries(entries []*wire.KeyValue, owner uint64) {
 
 func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReservationsRequest) {
 	for _, key := range release.Keys {
-		l.releaseReservation(aliasKey(key), release.StartTs)
+		l.releaseReservation(keyspace.AliasKey(key), release.StartTs)
 	}
 	r.Reply(new(wire.Response))
 }

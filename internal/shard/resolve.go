@@ -27,9 +27,9 @@ const (
 
 // trackTxn starts this term's view of txn, with the TTL that earlier leaders have left.
 func (l *leader) trackTxn(txn *preparedTxn, minCommitTS keyspace.Timestamp) {
-	txn.minCommitTS, txn.statusDueAt = minCommitTS, l.config.Loop.Now()+l.getStatusInterval()
-	txn.hasIdleTime = txn.idleMs > 0
-	l.restartTTL(txn, txn.getInheritedTTL())
+	txn.MinCommitTS, txn.Leader.statusDueAt = minCommitTS, l.config.Loop.Now()+l.getStatusInterval()
+	txn.Leader.hasIdleTime = txn.IdleMs > 0
+	l.restartTTL(txn, getInheritedTTL(txn))
 	l.scheduleSweep()
 }
 
@@ -38,19 +38,19 @@ func (l *leader) getStatusInterval() time.Duration {
 }
 
 func (l *leader) restartTTL(txn *preparedTxn, ttl time.Duration) {
-	txn.ttlStartedAt, txn.idleInterval = l.config.Loop.Now(), firstIdleInterval
-	txn.expiresAt = txn.ttlStartedAt + ttl
-	txn.nextCheckAt = min(txn.expiresAt, txn.statusDueAt)
+	txn.Leader.ttlStartedAt, txn.Leader.idleInterval = l.config.Loop.Now(), firstIdleInterval
+	txn.Leader.expiresAt = txn.Leader.ttlStartedAt + ttl
+	txn.Leader.nextCheckAt = min(txn.Leader.expiresAt, txn.Leader.statusDueAt)
 }
 
-func (l *leader) isExpired(txn *preparedTxn) bool { return txn.expiresAt <= l.config.Loop.Now() }
+func (l *leader) isExpired(txn *preparedTxn) bool { return txn.Leader.expiresAt <= l.config.Loop.Now() }
 
 func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
 	var resets []*wire.LockIdleTime
 	for _, startTS := range heartbeat.StartTs {
-		if txn := l.locks.getTxn(startTS); txn != nil {
-			if l.restartTTL(txn, txn.getTTL()); txn.hasIdleTime {
-				txn.hasIdleTime, resets = false, append(resets, &wire.LockIdleTime{StartTs: startTS})
+		if txn := l.locks.GetTxn(startTS); txn != nil {
+			if l.restartTTL(txn, txn.TTL()); txn.Leader.hasIdleTime {
+				txn.Leader.hasIdleTime, resets = false, append(resets, &wire.LockIdleTime{StartTs: startTS})
 			}
 		}
 	}
@@ -64,7 +64,7 @@ func (l *leader) handleHeartbeat(r request, heartbeat *wire.HeartbeatRequest) {
 func (l *leader) scheduleSweep() {
 	if !l.isSweepScheduled {
 		l.isSweepScheduled = true
-		l.config.Loop.After(sweepInterval*time.Duration(1+len(l.locks.txns)/sweptTxnsPerInterval), l.sweep)
+		l.config.Loop.After(sweepInterval*time.Duration(1+len(l.locks.Txns())/sweptTxnsPerInterval), l.sweep)
 	}
 }
 
@@ -73,11 +73,11 @@ func (l *leader) sweep() {
 	if !l.isCurrent() {
 		return
 	}
-	for _, txn := range l.locks.txns {
-		if len(txn.waiters) > 0 {
+	for _, txn := range l.locks.Txns() {
+		if len(txn.Leader.waiters) > 0 {
 			l.reportLockWaits(txn)
 			l.lendPriority(txn)
-			l.expireWaiters(&txn.waiters)
+			l.expireWaiters(&txn.Leader.waiters)
 		}
 		l.resolve(txn)
 	}
@@ -94,7 +94,7 @@ func (l *leader) sweep() {
 		l.config.Replica.RequestProposal()
 	}
 	l.isSweepScheduled = false
-	if len(l.locks.txns)+l.waiterCount+len(l.activeWaiters)+l.queue.Len()+len(l.reservations.byExpiry) > 0 {
+	if len(l.locks.Txns())+l.waiterCount+len(l.activeWaiters)+l.queue.Len()+len(l.reservations.byExpiry) > 0 {
 		l.scheduleSweep()
 	}
 }
@@ -103,47 +103,47 @@ func (l *leader) sweep() {
 // otherwise with a GetStatus. One request serves all waiters. Each leader finalizes only its own
 // shard, so a resolution costs one command per participant.
 func (l *leader) resolve(txn *preparedTxn) {
-	if txn.nextCheckAt > l.config.Loop.Now() || txn.isResolving || txn.isDeciding || l.isClosed() {
+	if txn.Leader.nextCheckAt > l.config.Loop.Now() || txn.Leader.isResolving || txn.Leader.isDeciding || l.isClosed() {
 		return
 	}
-	id := txn.getID()
+	id := txn.ID()
 	query := &wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount)}
 	if l.isExpired(txn) {
 		l.counters.ExpiredTxns++
-		participants := slices.Clone(txn.prewrite.Participants) // The request may outlive txn.
+		participants := slices.Clone(txn.Prewrite.Participants) // The request may outlive txn.
 		query.Body = &wire.Request_Abort{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Participants: participants}}
 	} else {
 		query.Body = &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
 	}
 	switch {
 	case query.Group != l.config.Group:
-		txn.isResolving = true
+		txn.Leader.isResolving = true
 		sentAt := l.config.Loop.Now()
 		l.config.Caller.Call(query, outcomeTimeout, func(response *wire.Response) {
 			if response.Error == nil {
 				l.primaryLatency = l.config.Loop.Now() - sentAt
 			}
-			if l.isCurrent() && l.locks.getTxn(id.StartTS) == txn {
+			if l.isCurrent() && l.locks.GetTxn(id.StartTS) == txn {
 				l.completeResolution(txn, response)
 			}
 		})
 	case l.isExpired(txn):
 		l.dispatch(newInternalRequest(query))
 	default:
-		txn.nextCheckAt = txn.expiresAt
+		txn.Leader.nextCheckAt = txn.Leader.expiresAt
 	}
 }
 
 // scheduleResolution ends the current resolution of txn, and sets the time of the next.
 func (l *leader) scheduleResolution(txn *preparedTxn) {
 	now := l.config.Loop.Now()
-	txn.isResolving, txn.statusDueAt = false, now+l.getStatusInterval()
-	txn.nextCheckAt = max(now+resolveRetryDelay, min(txn.expiresAt, txn.statusDueAt))
+	txn.Leader.isResolving, txn.Leader.statusDueAt = false, now+l.getStatusInterval()
+	txn.Leader.nextCheckAt = max(now+resolveRetryDelay, min(txn.Leader.expiresAt, txn.Leader.statusDueAt))
 }
 
 func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 	l.scheduleResolution(txn)
-	finalize := &wire.FinalizeRequest{StartTs: txn.prewrite.StartTs, Primary: txn.prewrite.Primary, State: wire.TxnState_ABORTED}
+	finalize := &wire.FinalizeRequest{StartTs: txn.Prewrite.StartTs, Primary: txn.Prewrite.Primary, State: wire.TxnState_ABORTED}
 	status := response.GetStatus()
 	switch {
 	case status.GetState() == wire.TxnState_COMMITTED && slices.Contains(status.Participants, l.config.Group):
@@ -164,14 +164,14 @@ func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {
 // abortOrphan removes a lock whose outcome has been collected. The horizon passes no lock, so either a recovery of data
 // directory format 3 has lost an entry, or a later leader has applied the Finalize. A confirmation excludes the second.
 func (l *leader) abortOrphan(txn *preparedTxn, finalize *wire.FinalizeRequest) {
-	txn.isResolving = true
+	txn.Leader.isResolving = true
 	l.config.Replica.ConfirmLeadership(func() {
-		if l.locks.getTxn(finalize.StartTs) != txn {
+		if l.locks.GetTxn(finalize.StartTs) != txn {
 			return
 		}
 		l.config.Logger.Warn("removing a lock whose outcome is no longer known; its transaction may be applied on other shards only",
 			"shard", l.config.Group, "start_ts", finalize.StartTs)
-		txn.isResolving = false
+		txn.Leader.isResolving = false
 		l.dispatch(newInternalRequest(&wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}}))
 	})
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/shard/freelist"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -35,7 +36,7 @@ func (b *responseBuffer) buildStatus(record txnstate.Record, err *wire.Error) *w
 
 // addValue appends an empty value to the next read response.
 func (b *responseBuffer) addValue() *wire.Value {
-	value := takeFree(&b.freeValues)
+	value := freelist.Take(&b.freeValues)
 	b.read.Values = append(b.read.Values, value)
 	return value
 }

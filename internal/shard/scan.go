@@ -70,7 +70,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	if scan.SkipLocked {
 		l.reserveEntries(entries, scan.owner)
 		if len(entries) == 0 && remainder == nil {
-			l.repeatOffer(aliasKey(scan.Range.GetStart()))
+			l.repeatOffer(keyspace.AliasKey(scan.Range.GetStart()))
 		}
 	} else if l.waitForWrites(r, scan.ts, examined) {
 		return
@@ -136,8 +136,8 @@ func splitRange(whole *wire.KeyRange, boundary []byte, isReverse bool) (examined
 // With wire.ScanRequest.ReportsLock, it may answer r instead.
 func (l *leader) waitForWrites(r request, ts keyspace.Timestamp, examined *wire.KeyRange) bool {
 	if blocker := l.findScanBlocker(ts, examined); blocker != nil {
-		if r.Request.GetScan().GetReportsLock() && blocker.txn.release == nil {
-			r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: &wire.ScanResponse{LockedKey: bytes.Clone(blocker.mutation.Key)}}})
+		if r.Request.GetScan().GetReportsLock() && blocker.Txn.Release() == nil {
+			r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: &wire.ScanResponse{LockedKey: bytes.Clone(blocker.Mutation.Key)}}})
 		} else {
 			l.waitForLock(r, blocker)
 		}
@@ -152,8 +152,8 @@ func (l *leader) waitForWrites(r request, ts keyspace.Timestamp, examined *wire.
 
 // findScanBlocker returns a lock in examined that could change the result of a scan at ts, or nil.
 func (l *leader) findScanBlocker(ts keyspace.Timestamp, examined *wire.KeyRange) *lock {
-	for held := range l.locks.iterateRange(examined.GetStart(), examined.GetEnd()) {
-		if held.txn.mayCommitBy(ts) {
+	for held := range l.locks.IterateRange(examined.GetStart(), examined.GetEnd()) {
+		if held.Txn.MayCommitBy(ts) {
 			return held
 		}
 	}
@@ -166,11 +166,11 @@ func (l *leader) findScanBlocker(ts keyspace.Timestamp, examined *wire.KeyRange)
 // the new end of the page, or nil if that stays.
 func (l *leader) mergeReleasedPuts(scan scanQuery, examined *wire.KeyRange, stored []*wire.KeyValue) (entries []*wire.KeyValue, boundary []byte) {
 	entries = stored
-	for held := range l.locks.iterateReleasedPuts(examined.GetStart(), examined.GetEnd()) {
+	for held := range l.locks.IterateReleasedPuts(examined.GetStart(), examined.GetEnd()) {
 		if l.isFreeReleasedPut(held, scan.ts, scan.owner) {
-			entry := &wire.KeyValue{Key: held.mutation.Key}
+			entry := &wire.KeyValue{Key: held.Mutation.Key}
 			if entries = append(entries, entry); !scan.KeysOnly {
-				entry.Value = l.getMutationValue(held.txn, held.mutation)
+				entry.Value = l.locks.GetMutationValue(held.Txn, held.Mutation)
 			}
 		}
 	}

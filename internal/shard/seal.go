@@ -110,10 +110,10 @@ func (l *leader) completeSeal(r request) {
 	}
 	replyToSettlement(r, &wire.SettlementResponse{Sealed: &wire.SealedShard{
 		CompleteThroughTs: l.appliedSeal.CompleteThroughTs,
-		RecordFloor:       l.locks.getOldestStartTS(max(l.watermarks.SafePoint, l.appliedSeal.MinStartTs)),
+		RecordFloor:       l.locks.GetOldestStartTS(max(l.watermarks.SafePoint, l.appliedSeal.MinStartTs)),
 		IsStale:           l.appliedSeal.IsStale,
 		Horizon:           l.watermarks.Horizon,
-		LostAfterTs:       l.locks.getOldestStartTS(l.appliedSeal.CompleteThroughTs),
+		LostAfterTs:       l.locks.GetOldestStartTS(l.appliedSeal.CompleteThroughTs),
 	}})
 }
 

@@ -22,13 +22,12 @@ import (
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
-	"github.com/primakv/primakv/internal/lockbudget"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/readregistry"
-	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -55,7 +54,7 @@ type Shard struct {
 
 	// Replicated state.
 	store       *mvcc.Store
-	locks       lockTable
+	locks       *lockTable
 	leaseEnd    keyspace.Timestamp // The highest end of any term's read lease.
 	watermarks  *wire.Watermarks
 	lateAborts  lateAborts
@@ -68,13 +67,9 @@ type Shard struct {
 	backgroundMutex sync.Mutex
 	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
-	skipped             skippedCommands
-	registeredReads     *readregistry.Registry
-	residentValues      residentValues
-	lockValuesCount     int // The prepared transactions that have lockValues.
-	admissions          admissionTable
-	unreportedLockBytes map[lockbudget.Share]int // The change in small locks since reportSmallLocks.
-	txnCountByShare     map[lockbudget.Share]int // Of the prepared transactions.
+	skipped         skippedCommands
+	registeredReads *readregistry.Registry
+	admissions      admissionTable
 
 	leader        *leader // nil unless the replica leads.
 	counters      Counters
@@ -102,35 +97,27 @@ func Open(config Config) *Shard {
 	s.applyClusterVersion(state.ClusterVersion)
 	s.maxRegisteredTS, s.registeredReads = state.MaxRegisteredTs, readregistry.New(config.Budgets.registeredReads, state.MaxRegisteredTs)
 	s.admissions.pending = map[keyspace.Timestamp]*admission{}
-	s.unreportedLockBytes, s.txnCountByShare = map[lockbudget.Share]int{}, map[lockbudget.Share]int{}
-	for _, prewrite := range state.Prepared {
-		s.storePrepared(prewrite, txnstate.NewPreparedRecord(prewrite))
-	}
-	s.applyIdleTimes(state.IdleTimes)
+	s.locks = locktable.Open[leaderTxnState](state, store, config.Budgets.locks, config.ShardCount, s.appliedAt)
 	s.lateAborts, s.appliedSeal = state.LateAborts, cmp.Or(state.Seal, new(wire.SealState))
-	for _, stored := range state.StoredValues {
-		s.restoreStoredValues(stored)
-	}
 	s.applyWatermarks(state.Watermarks)
-	s.reportSmallLocks()
 	return s
 }
 
 // NeedsCheckpoint implements multiraft.StateMachine.
 func (s *Shard) NeedsCheckpoint() bool {
-	return s.store.NeedsCheckpoint() || s.hasExcessLockValues() || s.hasContendedLockValues()
+	return s.store.NeedsCheckpoint() || s.locks.HasExcessValues() || s.locks.HasContendedValues(s.config.Loop.Now())
 }
 
 // IsFull implements multiraft.StateMachine.
 func (s *Shard) IsFull() bool {
-	return !s.HasSkipped() && (s.store.IsFull() || s.hasExcessLockValues())
+	return !s.HasSkipped() && (s.store.IsFull() || s.locks.HasExcessValues())
 }
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
-	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, Seal: s.appliedSeal, IdleTimes: s.listIdleTimes()}
+	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, Seal: s.appliedSeal}
 	state.ClusterVersion, state.MaxRegisteredTs = s.clusterVersion.Load(), s.maxRegisteredTS
-	s.checkpointLocks(state)
+	s.locks.BeginCheckpoint(state)
 	encodedState, err := state.MarshalVT()
 	if err != nil {
 		panic(fmt.Errorf("shard %d: encode checkpoint: %w", s.config.Group, err))
@@ -138,16 +125,13 @@ func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	write, endStore := s.store.BeginCheckpoint(encodedState)
 	return write, func() {
 		endStore()
-		s.evictLockValues()
+		s.locks.EndCheckpoint()
 	}
 }
 
 // Close implements multiraft.StateMachine.
 func (s *Shard) Close() {
-	for _, txn := range s.locks.txns {
-		s.refundLocks(txn)
-	}
-	s.reportSmallLocks()
+	s.locks.Close()
 	s.registeredReads.Close()
 	s.store.Close()
 }

@@ -58,10 +58,9 @@ func (s *Shard) applyOrSkipCommand(command *wire.ShardCommand) {
 	}
 	s.markKeysUnknown(mutations...)
 	s.skipped.startTSs[startTS] = true
-	if txn := s.locks.getTxn(startTS); txn != nil {
-		s.markKeysUnknown(txn.prewrite.Mutations...)
-		s.locks.remove(txn)
-		s.refundLocks(txn)
+	if txn := s.locks.GetTxn(startTS); txn != nil {
+		s.markKeysUnknown(txn.Prewrite.Mutations...)
+		s.locks.Remove(txn)
 	}
 }
 
@@ -84,11 +83,11 @@ func (s *Shard) markKeysUnknown(mutations ...*wire.Mutation) {
 	}
 }
 
-func (c *skippedCommands) hasKey(key []byte) bool { return c.keys.Contains(aliasKey(key)) }
+func (c *skippedCommands) hasKey(key []byte) bool { return c.keys.Contains(keyspace.AliasKey(key)) }
 
 // findKey returns the lowest unknown key in keyRange, or nil.
 func (c *skippedCommands) findKey(keyRange *wire.KeyRange) (found []byte) {
-	c.keys.Ascend(aliasKey(keyRange.GetStart()), func(key string) bool {
+	c.keys.Ascend(keyspace.AliasKey(keyRange.GetStart()), func(key string) bool {
 		if end := keyRange.GetEnd(); len(end) == 0 || bytes.Compare([]byte(key), end) < 0 {
 			found = []byte(key)
 		}

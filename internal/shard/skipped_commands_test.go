@@ -78,8 +78,8 @@ func newReadRequest(key []byte) *wire.Request {
 // describeKey returns the value of key at ts, and the transactions that lock it.
 func describeKey(s *Shard, key []byte, ts keyspace.Timestamp) string {
 	description := fmt.Sprint(s.store.Get(key, ts))
-	for held := s.locks.getLocks(key); held != nil; held = held.next {
-		description += fmt.Sprint(" ", held.txn.prewrite.StartTs)
+	for held := s.locks.GetLocks(key); held != nil; held = held.Next() {
+		description += fmt.Sprint(" ", held.Txn.Prewrite.StartTs)
 	}
 	return description
 }

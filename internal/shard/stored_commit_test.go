@@ -29,5 +29,5 @@ func TestEntryCommitsTheValuesOfOneLargeTransaction(t *testing.T) {
 		require.Zero(t, h.follower.MeasureLoadedValues(data), "the follower has the values in memory")
 		h.leader.Apply(data, true)
 	}
-	require.Zero(t, h.leader.lockValuesCount)
+	require.False(t, h.leader.locks.HasStoredValues())
 }

@@ -85,19 +85,19 @@ func (l *leader) refuseStaleRead(r request, key []byte) {
 
 func (l *leader) findValidationBlocker(validate *wire.ValidateRequest) *lock {
 	isBlocking := func(txn *preparedTxn) bool {
-		wasRead := txn.release != nil && txn.mayCommitBy(cmp.Or(validate.ReadTs, validate.StartTs))
-		return txn.prewrite.StartTs != validate.StartTs && txn.mayCommitBy(validate.CommitTs) && !wasRead
+		wasRead := txn.Release() != nil && txn.MayCommitBy(cmp.Or(validate.ReadTs, validate.StartTs))
+		return txn.Prewrite.StartTs != validate.StartTs && txn.MayCommitBy(validate.CommitTs) && !wasRead
 	}
 	for _, key := range validate.Keys {
-		for held := l.locks.getLocks(key); held != nil; held = held.next {
-			if isBlocking(held.txn) {
+		for held := l.locks.GetLocks(key); held != nil; held = held.Next() {
+			if isBlocking(held.Txn) {
 				return held
 			}
 		}
 	}
 	for _, keyRange := range validate.Ranges {
-		for held := range l.locks.iterateRange(keyRange.Start, keyRange.End) {
-			if isBlocking(held.txn) {
+		for held := range l.locks.IterateRange(keyRange.Start, keyRange.End) {
+			if isBlocking(held.Txn) {
 				return held
 			}
 		}

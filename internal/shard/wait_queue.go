@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/waitqueue"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -113,8 +114,8 @@ func (l *leader) waitForAdmittedWrites(r request, acquire *wire.AcquireSpansRequ
 		return prewrite.Priority != 0 && prewrite.Priority <= acquire.Priority
 	}
 	waitForLock := func(held *lock) bool {
-		deadline := held.txn.createdAt + time.Duration(acquire.MaxLockAgeMs)*time.Millisecond
-		if held.txn.release != nil || held.txn.isDeciding || isOlderHolder(&held.txn.prewrite.PrewriteRequest) || deadline <= now {
+		deadline := held.Txn.CreatedAt + time.Duration(acquire.MaxLockAgeMs)*time.Millisecond
+		if held.Txn.Release() != nil || held.Txn.Leader.isDeciding || isOlderHolder(&held.Txn.Prewrite.PrewriteRequest) || deadline <= now {
 			return false
 		}
 		r.deadline = min(r.deadline, deadline)
@@ -123,13 +124,13 @@ func (l *leader) waitForAdmittedWrites(r request, acquire *wire.AcquireSpansRequ
 	}
 	if span.Range == nil {
 		start, end = span.Key, keyspace.Successor(span.Key)
-		for held := l.locks.getLocks(span.Key); held != nil; held = held.next {
+		for held := l.locks.GetLocks(span.Key); held != nil; held = held.Next() {
 			if waitForLock(held) {
 				return true
 			}
 		}
 	} else {
-		for held := range l.locks.iterateRange(start, end) {
+		for held := range l.locks.IterateRange(start, end) {
 			if waitForLock(held) {
 				return true
 			}
@@ -137,7 +138,7 @@ func (l *leader) waitForAdmittedWrites(r request, acquire *wire.AcquireSpansRequ
 	}
 	isAdmitted := func(command *wire.ShardCommand) bool {
 		prewrite := command.Prewrite
-		return prewrite != nil && command.OnePhaseCommitTs == 0 && !isOlderHolder(prewrite) && hasMutationInRange(prewrite.Mutations, start, end)
+		return prewrite != nil && command.OnePhaseCommitTs == 0 && !isOlderHolder(prewrite) && locktable.HasMutationInRange(prewrite.Mutations, start, end)
 	}
 	mustWait := slices.ContainsFunc(l.proposals.entries, func(entry *proposal) bool { return slices.ContainsFunc(entry.commands, isAdmitted) })
 	if mustWait {
@@ -257,10 +258,10 @@ func (l *leader) handleReportConflict(r request, report *wire.ReportConflictRequ
 // otherwise wait for the entry of that waiter. Each sweep repeats the request, so it may be lost. A first attempt
 // lends nothing, or an old snapshot would let any number of writes pass the queue.
 func (l *leader) lendPriority(holder *preparedTxn) {
-	own := cmp.Or(holder.prewrite.Priority, holder.prewrite.StartTs)
+	own := cmp.Or(holder.Prewrite.Priority, holder.Prewrite.StartTs)
 	oldest := own
-	for index := range holder.waiters {
-		waiter := holder.waiters[index].Request
+	for index := range holder.Leader.waiters {
+		waiter := holder.Leader.waiters[index].Request
 		priority := cmp.Or(waiter.GetAcquireSpans().GetPriority(), waiter.GetRead().GetPriority(), waiter.GetScan().GetPriority(), waiter.GetValidate().GetPriority())
 		if prewrite := waiter.GetPrewrite(); prewrite != nil && l.queue.GetPriority(prewrite.StartTs, prewrite.Priority) != prewrite.StartTs {
 			priority = l.queue.GetPriority(prewrite.StartTs, prewrite.Priority)
@@ -268,8 +269,8 @@ func (l *leader) lendPriority(holder *preparedTxn) {
 		oldest = min(oldest, cmp.Or(priority, own))
 	}
 	if oldest < own {
-		body := &wire.InheritPriorityRequest{StartTs: holder.prewrite.StartTs, Priority: oldest}
-		l.sendToOtherShards(holder.prewrite.Participants, &wire.Request{Body: &wire.Request_InheritPriority{InheritPriority: body}})
+		body := &wire.InheritPriorityRequest{StartTs: holder.Prewrite.StartTs, Priority: oldest}
+		l.sendToOtherShards(holder.Prewrite.Participants, &wire.Request{Body: &wire.Request_InheritPriority{InheritPriority: body}})
 	}
 }
 

@@ -163,8 +163,8 @@ func (l *leader) iterateWaiterLists(yield func([]request) bool) {
 	if slices.ContainsFunc(lists, func(waiters []request) bool { return !yield(waiters) }) {
 		return
 	}
-	for _, txn := range l.locks.txns {
-		if !yield(txn.waiters) {
+	for _, txn := range l.locks.Txns() {
+		if !yield(txn.Leader.waiters) {
 			return
 		}
 	}

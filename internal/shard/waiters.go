@@ -42,7 +42,7 @@ func (l *leader) wake(waiters *[]request) {
 	}
 }
 
-func (l *leader) wakeWaiters(txn *preparedTxn) { l.wake(&txn.waiters) }
+func (l *leader) wakeWaiters(txn *preparedTxn) { l.wake(&txn.Leader.waiters) }
 
 // reportLockWaits answers QUEUED once to each request that has waited lockWaitReportDelay for a lock of holder.
 // Its sender could not otherwise tell it from one in a backlog, and would start no other transaction. No other
@@ -51,8 +51,8 @@ func (l *leader) wakeWaiters(txn *preparedTxn) { l.wake(&txn.waiters) }
 // A prewrite or validation is reported only if holder is lasting, because the writers of a contended key are load.
 func (l *leader) reportLockWaits(holder *preparedTxn) {
 	now, isLasting := l.config.Loop.Now(), l.isLasting(holder)
-	for index := range holder.waiters {
-		r := &holder.waiters[index]
+	for index := range holder.Leader.waiters {
+		r := &holder.Leader.waiters[index]
 		isReportable := isLasting || r.Request.GetRead() != nil || r.Request.GetScan() != nil
 		if isReportable && r.lockWaitReportAt != 0 && r.lockWaitReportAt <= now && now < r.deadline {
 			r.lockWaitReportAt = r.deadline
@@ -63,7 +63,7 @@ func (l *leader) reportLockWaits(holder *preparedTxn) {
 
 // isLasting reports whether holder has been undecided for longer than a commit in progress, at the current load.
 func (l *leader) isLasting(holder *preparedTxn) bool {
-	return holder.release == nil && l.config.Loop.Now()-holder.createdAt >= lastingLockIntervalCount*l.getStatusInterval()
+	return holder.Release() == nil && l.config.Loop.Now()-holder.CreatedAt >= lastingLockIntervalCount*l.getStatusInterval()
 }
 
 // expireWaiters answers BLOCKED to those of waiters whose deadline has passed.
@@ -85,33 +85,33 @@ func (l *leader) expireWaiters(waiters *[]request) {
 // waitForLock parks r until held is released or removed.
 func (l *leader) waitForLock(r request, held *lock) {
 	l.counters.LockWaits++
-	l.contention.record(held.mutation.Key, l.config.Loop.Now())
+	l.contention.record(held.Mutation.Key, l.config.Loop.Now())
 	if r.lockWaitReportAt == 0 {
 		r.lockWaitReportAt = l.config.Loop.Now() + lockWaitReportDelay
 	}
 	if l.reserveWaiter(&r, largeLockWaiters) {
-		l.insertWaiter(&held.txn.waiters, len(held.txn.waiters), r)
+		l.insertWaiter(&held.Txn.Leader.waiters, len(held.Txn.Leader.waiters), r)
 	}
-	if held.txn.release != nil {
+	if held.Txn.Release() != nil {
 		l.config.Replica.RequestProposal()
-	} else if l.isExpired(held.txn) {
-		l.resolve(held.txn)
+	} else if l.isExpired(held.Txn) {
+		l.resolve(held.Txn)
 	}
 }
 
 // mayWaitFor is the wait rule of a transaction that may hold locks itself: it waits only
 // for an older transaction, so waits cannot form a cycle, or for one that is about to be resolved.
 func (l *leader) mayWaitFor(startTS keyspace.Timestamp, holder *preparedTxn) bool {
-	return holder.prewrite.StartTs < startTS || holder.release != nil || l.isExpired(holder)
+	return holder.Prewrite.StartTs < startTS || holder.Release() != nil || l.isExpired(holder)
 }
 
 // waitOrConflict applies mayWaitFor.
 func (l *leader) waitOrConflict(r request, startTS keyspace.Timestamp, held *lock) {
-	if l.mayWaitFor(startTS, held.txn) {
+	if l.mayWaitFor(startTS, held.Txn) {
 		l.waitForLock(r, held)
 		return
 	}
-	l.refuse(r, newConflictError(startTS, held.mutation.Key, "is locked by a younger transaction"))
+	l.refuse(r, newConflictError(startTS, held.Mutation.Key, "is locked by a younger transaction"))
 }
 
 // refuse fails r with err, and counts it if it is a conflict.

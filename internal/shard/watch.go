@@ -218,11 +218,11 @@ func (l *leader) notifyDecision(txn *preparedTxn, commitTS keyspace.Timestamp) {
 	if l.watches.byteCount == 0 {
 		return
 	}
-	if commitTS != 0 && txn.release == nil {
+	if commitTS != 0 && txn.Release() == nil {
 		commitTS = math.MaxUint64
 	}
-	for _, mutation := range txn.prewrite.Mutations {
-		key := aliasKey(mutation.Key)
+	for _, mutation := range txn.Prewrite.Mutations {
+		key := keyspace.AliasKey(mutation.Key)
 		if commitTS != 0 && mutation.Operation == wire.Operation_DELETE {
 			l.removeWatch(l.watches.getOffer(key))
 		}

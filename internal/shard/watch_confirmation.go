@@ -83,9 +83,9 @@ func (w *watch) isFirstScanComplete() bool {
 // queryLockHolders reports whether watched has a lock whose transaction may have committed on another shard
 // by requestedAt. It asks the primaries of those transactions.
 func (l *leader) queryLockHolders(watched *watchedRange, requestedAt time.Duration) (hasLock bool) {
-	for held := range l.locks.iterateRange([]byte(watched.start), []byte(watched.end)) {
-		if txn := held.txn; txn.createdAt <= requestedAt && txn.undecidedAt <= requestedAt && !l.holdsKey(txn.prewrite.Primary) {
-			if hasLock = true; !txn.isDeciding && !txn.isQueriedForWatch {
+	for held := range l.locks.IterateRange([]byte(watched.start), []byte(watched.end)) {
+		if txn := held.Txn; txn.CreatedAt <= requestedAt && txn.Leader.undecidedAt <= requestedAt && !l.holdsKey(txn.Prewrite.Primary) {
+			if hasLock = true; !txn.Leader.isDeciding && !txn.Leader.isQueriedForWatch {
 				l.queryPrimary(txn)
 			}
 		}
@@ -94,16 +94,16 @@ func (l *leader) queryLockHolders(watched *watchedRange, requestedAt time.Durati
 }
 
 func (l *leader) queryPrimary(txn *preparedTxn) {
-	id, sentAt := txn.getID(), l.config.Loop.Now()
-	txn.isQueriedForWatch = true
+	id, sentAt := txn.ID(), l.config.Loop.Now()
+	txn.Leader.isQueriedForWatch = true
 	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
 	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, outcomeTimeout, func(response *wire.Response) {
-		if !l.isCurrent() || l.locks.getTxn(id.StartTS) != txn {
+		if !l.isCurrent() || l.locks.GetTxn(id.StartTS) != txn {
 			return
 		}
-		txn.isQueriedForWatch = false
+		txn.Leader.isQueriedForWatch = false
 		if state := response.GetStatus().GetState(); response.Error == nil && (state == wire.TxnState_NONE || state == wire.TxnState_PREPARED) {
-			txn.undecidedAt = sentAt
+			txn.Leader.undecidedAt = sentAt
 		} else {
 			l.completeResolution(txn, response)
 		}

@@ -44,7 +44,7 @@ func prepareDigestWatches(t *testing.T, getFirstJob func(watchID uint64) uint64)
 	for index := range uint64(lockHolderCount) {
 		c.lockJob(index + 1)
 	}
-	require.Len(t, c.leader.locks.txns, lockHolderCount)
+	require.Len(t, c.leader.locks.Txns(), lockHolderCount)
 	for id := range uint64(digestWatchCount) {
 		added := &wire.Watch{Id: id, Kind: wire.WatchKind_WATCH_CHANGE, Range: &wire.KeyRange{Start: formatJobKey(getFirstJob(id))}, AfterTs: lockHolderCount + 1 + id}
 		added.LockDigest = c.leader.leader.hashLockHolders(added.Range, added.AfterTs)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -46,8 +47,8 @@ func (l *leader) offerEntries(watched *watchedRange, start []byte, lastOrder uin
 		return
 	}
 	watched.scannedOrder = max(watched.scannedOrder, lastOrder)
-	for held := range l.locks.iterateReleasedPuts([]byte(watched.start), options.End) {
-		if l.isFreeReleasedPut(held, math.MaxUint64, 0) && !l.offerEntry(watched, held.mutation.Key) {
+	for held := range l.locks.IterateReleasedPuts([]byte(watched.start), options.End) {
+		if l.isFreeReleasedPut(held, math.MaxUint64, 0) && !l.offerEntry(watched, held.Mutation.Key) {
 			return
 		}
 	}
@@ -56,14 +57,14 @@ func (l *leader) offerEntries(watched *watchedRange, start []byte, lastOrder uin
 // offerEntry fires a watch for the free entry at key, unless one has just fired. It returns false if
 // no watch accepts the entry, and therefore no later one.
 func (l *leader) offerEntry(watched *watchedRange, key []byte) bool {
-	if l.watches.getOffer(aliasKey(key)) != nil {
+	if l.watches.getOffer(keyspace.AliasKey(key)) != nil {
 		return true
 	}
 	w := l.findAcceptingWatch(watched, key)
 	if w == nil {
 		return false
 	}
-	for overlapping := range l.watches.iterateRanges(aliasKey(key)) {
+	for overlapping := range l.watches.iterateRanges(keyspace.AliasKey(key)) {
 		if overlapping != watched {
 			w = selectOlder(w, l.findAcceptingWatch(overlapping, key))
 		}
@@ -123,7 +124,7 @@ func (l *leader) repeatOffer(scanStart string) {
 }
 
 func (l *leader) isFree(key []byte) bool {
-	held := l.locks.getLocks(key)
+	held := l.locks.GetLocks(key)
 	return held != nil && l.isFreeReleasedPut(held, math.MaxUint64, 0) || !l.isTaken(key, 0, 0)
 }
 

@@ -13,10 +13,10 @@ import (
 // startHolderQuery reports whether it has taken over r, whose mutation would otherwise conflict with the lock
 // of holder. It dispatches r again once the primary of holder has answered, or after a timeout.
 func (l *leader) startHolderQuery(r request, mutation *wire.Mutation, holder *preparedTxn) bool {
-	prewrite, id := r.Request.GetPrewrite(), holder.getID()
+	prewrite, id := r.Request.GetPrewrite(), holder.ID()
 	// The sender of a FailFast prewrite reruns its transaction by itself.
 	needsOutcome := !prewrite.FailFast && (mutation.Blind || mutation.Operation == wire.Operation_ADD)
-	mayBeAcknowledged := !l.holdsKey(id.Primary) && holder.createdAt <= r.deadline-rpc.MaxWait
+	mayBeAcknowledged := !l.holdsKey(id.Primary) && holder.CreatedAt <= r.deadline-rpc.MaxWait
 	if !needsOutcome || !mayBeAcknowledged || l.mayWaitFor(prewrite.StartTs, holder) || r.queriedStartTS == id.StartTS || l.waiterCount >= maxWaiterCount {
 		return false
 	}
@@ -31,7 +31,7 @@ func (l *leader) startHolderQuery(r request, mutation *wire.Mutation, holder *pr
 			r.Fail(l.newStepDownError())
 			return
 		}
-		if l.locks.getTxn(id.StartTS) == holder {
+		if l.locks.GetTxn(id.StartTS) == holder {
 			l.completeResolution(holder, response)
 		}
 		l.dispatch(r)

@@ -1,8 +1,9 @@
-package shard
+// Package freelist reuses objects within one goroutine.
+package freelist
 
-// takeFree removes and returns the last element of freeList, which is the most likely to be in the
+// Take removes and returns the last element of freeList, which is the most likely to be in the
 // processor's cache, or else returns a new element.
-func takeFree[T any](freeList *[]*T) *T {
+func Take[T any](freeList *[]*T) *T {
 	last := len(*freeList) - 1
 	if last < 0 {
 		return new(T)

@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/locktable"
+)
+
+type (
+	preparedTxn = locktable.Txn[leaderTxnState]
+	lock        = locktable.Lock[leaderTxnState]
+	lockTable   = locktable.Table[leaderTxnState]
+)
+
+// leaderTxnState is what the leader knows of a prepared transaction beyond the replicated record.
+// It is reset at the start of a term, and Apply never decides from it.
+type leaderTxnState struct {
+	expiresAt   time.Duration
+	nextCheckAt time.Duration // When the sweeper next consults the primary.
+	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
+	isResolving bool
+	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
+	// abortProposedAt is valid if isAborting, which means that the unapplied decision is an Abort.
+	isAborting      bool
+	abortProposedAt time.Duration
+	// The next idle time is due idleInterval after ttlStartedAt. hasIdleTime means that the last one in the log is not 0.
+	ttlStartedAt, idleInterval time.Duration
+	hasIdleTime                bool
+	// isInherited means that an earlier leader applied the prewrite, so its bound may exceed MinCommitTS.
+	isInherited bool
+	// checkedCommitTS is the commit timestamp of the last successful checkLocks.
+	checkedCommitTS keyspace.Timestamp
+	isCheckingLocks bool
+	// undecidedAt is a time at which the primary had not decided. See queryLockHolders.
+	undecidedAt       time.Duration
+	isQueriedForWatch bool
+	waiters           []request
+}
