@@ -158,7 +158,7 @@ func (n *Node) checkCluster(peers []joinPeer, members []router.SurveyResult) {
 	}
 	clusterMap := slices.MaxFunc(members, func(a, b router.SurveyResult) int { return cmp.Compare(a.ClusterMap.Version, b.ClusterMap.Version) }).ClusterMap
 	if err := checkJoinPeers(peers, clusterMap, n.config.Address); err != nil && n.config.ClusterID == "" {
-		n.postponeJoin(fmt.Sprintf("%v; start the nodes in --join or correct it, or set --cluster-id %s if this node belongs to that cluster", err, clusterMap.ClusterId))
+		n.postponeJoin(fmt.Sprintf("%v; start the nodes in --join or correct it, or set --cluster-id to the ID of the cluster that this node belongs to", err))
 	} else if err := cmp.Or(n.checkClusterVersion(clusterMap), n.config.checkZone(clusterMap)); err != nil {
 		n.config.OnFailure(err)
 	} else {
