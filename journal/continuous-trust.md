@@ -18,7 +18,7 @@ and that the wait must be made rare.
 | No restart is trusted, and nothing else changes. | Leaves a restored process trusted. Each restart beside a dead node needs an operator. |
 | A replica distrusts itself after 2 s without a peer's message. | Needs no clock, but after a network outage all are recovering, and the loss of one node then stops the group. Not built here. |
 | A log entry marks the dead voter, and the configuration stays. | Gains nothing. If A may restart and elect with B, then A and C must not commit without B, since A could return to a state with the mark. That is a demotion. Reasoned. |
-| Chosen: a restart, a pause, lost time or a new generation ends the trust, and a leader demotes an unavailable voter. | All 54 cases of `TestRestoredProcessElectsNoLeaderWithALaggingNode` keep their writes. |
+| Chosen: a restart, a pause, lost time or a new generation ends the trust, and a leader demotes an unavailable voter. | All 54 cases of `TestRestoredProcessElectsNoLeaderWithALaggingNode` keep their writes. Without the detection, 51 fail, and 15 of the simulator's 18. |
 
 ## Detecting lost time
 
@@ -40,7 +40,11 @@ instead of restoring one. Two rules close it:
 - A follower drops the first new entries after 2 s of its leader's silence. The leader repeats them only after a response, which has the evidence. Dropping every late append
   would never deliver a large entry on a slow link.
 
-Reading the clock only for frames with Raft messages was tried, to save a system call. A client's write then forked the log in 4 of the 18 cases with an instant restore.
+Without the first rule 8 of the 54 cases fail, and without the second 4. The first also left the marker ahead of the log if a sync ended afterward, so `recover` suspected a loss after a mere pause.
+
+The check cost 520 to 760 ns per frame, because Go reads `CLOCK_BOOTTIME` with a system call. Reusing a reading while `time.Now` stays within its millisecond
+costs 107 to 115 ns (`BenchmarkFrame`, 3 runs each, a shared machine).
+Reading the clock only for frames with Raft messages was tried first. A client's write then forked the log in 4 of the 18 cases with an instant restore.
 
 The tests now restore real processes. A run depends only on its seed, so they repeat it up to the snapshot, and move that process into the first run.
 
@@ -56,6 +60,7 @@ and no commit needs fewer disks. Its price: from the demotion until the promotio
 | Only silence demotes. | `TestLocalIsReadyWhileAJoinedNodeIsDown` hung: it stops one node, and restarts the others at once. | A node that stops gracefully waits for its demotion. |
 | A hung disk is demoted after 10 s. | With syncs of 10 to 20 s, `TestElectionConvergesWithAVoterWhoseSyncsAreSlow` lost its leader for good. | One minute. |
 | A leader of two voters waits for its quorum check when the other restarts. | Commits resumed after 3.0 and 3.2 s in two simulator seeds. | It campaigns at the rejoin request. |
+| Each leader counts the silence from its election. | Two transfers kept a dead node a voter for 6.5 s, in 1 of 1,500 seeds. | The node's probes count it, from the group's last outage. |
 
 Demoting at a broken connection would shorten the 2.8 s after a crash of the process. It was not built: a reset does not show that the node is dead, and a dead machine sends none.
 

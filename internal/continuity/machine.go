@@ -26,7 +26,19 @@ const (
 
 // Machine is the Source of a real process. The zero value has a constant generation.
 type Machine struct {
-	vmClock []byte // nil unless the hypervisor maintains a generation.
+	vmClock     []byte // nil unless the hypervisor maintains a generation.
+	lastReading atomic.Pointer[clockReading]
+}
+
+// clockReading is a boot time that was read directly after precedingTime.
+type clockReading struct {
+	precedingTime time.Time
+	bootTime      time.Duration
+}
+
+// isRecent compares both of Go's clocks, because a suspension advances only the wall clock.
+func (r *clockReading) isRecent(now time.Time) bool {
+	return r != nil && now.Sub(r.precedingTime) < time.Millisecond && now.UnixMilli() == r.precedingTime.UnixMilli()
 }
 
 // MapGeneration makes m read the generation from the VMClock device at path, if that exists and has one.
@@ -59,8 +71,20 @@ func (m *Machine) ReadGeneration() uint64 {
 	return atomic.LoadUint64((*uint64)(unsafe.Pointer(&m.vmClock[vmClockGenerationOffset])))
 }
 
-// ReadBootTime implements Source.
+// ReadBootTime implements Source, with a resolution of 1 ms. Each frame needs it, and unlike time.Now, the boot clock costs a system call.
 func (m *Machine) ReadBootTime() time.Duration {
+	for {
+		last, now := m.lastReading.Load(), time.Now()
+		if last.isRecent(now) {
+			return last.bootTime
+		}
+		if next := (&clockReading{now, readBootClock()}); m.lastReading.CompareAndSwap(last, next) {
+			return next.bootTime
+		}
+	}
+}
+
+func readBootClock() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(bootClockID, &now); err != nil {
 		panic(fmt.Sprintf("read clock %d: %v", bootClockID, err))

@@ -151,3 +151,15 @@ func TestFollowerDropsNoEntryTwiceAfterASilence(t *testing.T) {
 		require.Equal(t, expected, follower.dropsAfterSilence(message))
 	}
 }
+
+// The sync of the discarded entry ends after the pause.
+func TestPausedLeaderReportsNoLostState(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.getNode(1).isIsolated, c.getNode(1).syncDelay = true, 300*time.Millisecond
+	c.call(1, c.makeWrite(0, 0))
+	c.Advance(time.Millisecond)
+	c.getNode(1).process.bootTimeOffset += continuity.MaxGap
+	c.Advance(2 * time.Second)
+	require.False(t, c.getReplica(1, 0).recovery.IsTrusted())
+	require.False(t, c.getReplica(1, 0).describeLog().HasLostState)
+}

@@ -77,7 +77,9 @@ func (r *replica) runWhenDurable(callback func()) {
 	last := r.store.getLast()
 	complete := func() {
 		if !r.isClosed {
-			r.markDurable(last)
+			if !r.store.getLast().IsBefore(last) { // abandonLedTerm may have discarded that entry.
+				r.markDurable(last)
+			}
 			callback()
 		}
 	}

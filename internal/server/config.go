@@ -29,7 +29,7 @@ type Config struct {
 	ClusterID     string   // The only cluster that the node may belong to. May be empty.
 
 	// RuntimeDirectory holds the restart marker, in a subdirectory of the user. It must not be copied or restored
-	// with DataDirectory. If it is empty, every restart counts as a reboot.
+	// with DataDirectory. If it is empty, the node keeps no marker.
 	RuntimeDirectory string
 
 	// MemoryLimit is the budget of the process in bytes. Zero selects GetDefaultMemoryLimit. It covers
