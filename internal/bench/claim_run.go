@@ -23,7 +23,7 @@ type claimRun struct {
 	client  *primakv.Client // nil for another store.
 	store   claim.BatchStore
 	execute func(w *worker, keys claim.Keys) (txnResult, error)
-	tenants tenantSampler
+	tenants TenantSampler
 	// batchSize is the most keys in a call of store.
 	batchSize int
 	stripes   [stripeCount]struct {
@@ -68,7 +68,7 @@ func (r *claimRun) run(ctx context.Context) (Result, error) {
 	if err := r.options.normalize(); err != nil {
 		return Result{}, err
 	}
-	r.tenants = newTenantSampler(r.options.Distribution, r.options.Tenants)
+	r.tenants = NewTenantSampler(r.options.Distribution, r.options.Tenants)
 	if err := joinRun(ctx, r.client, r.options, "claim"); err != nil {
 		return Result{}, err
 	}
@@ -92,7 +92,7 @@ func (r *claimRun) run(ctx context.Context) (Result, error) {
 }
 
 func (r *claimRun) step(w *worker, _ time.Time) (sample, error) {
-	tenant := r.tenants.drawTenant(w.random)
+	tenant := r.tenants.DrawTenant(w.random)
 	result, err := r.execute(w, claim.EncodeKeys(tenant, w.random.IntN(claim.JobsPerTenant)))
 	stripe := &r.stripes[w.index%stripeCount]
 	stripe.mutex.Lock()

@@ -14,16 +14,16 @@ import (
 // clockTick is 1/USER_HZ, the unit of the CPU times in /proc/PID/stat.
 const clockTick = 10 * time.Millisecond
 
-// cpuUsage holds cumulative user and system times.
-type cpuUsage struct {
+// CPUUsage holds cumulative user and system times.
+type CPUUsage struct {
 	sampledAt time.Time
 	client    time.Duration
 	servers   map[string]time.Duration // By PID, for the listed processes that are running.
 }
 
-// computeCoresSince returns the mean numbers of busy cores. A server that exited in between is
+// ComputeCoresSince returns the mean numbers of busy cores. A server that exited in between is
 // left out, and one that started in between counts in full.
-func (u cpuUsage) computeCoresSince(earlier cpuUsage) (clientCores, serverCores float64) {
+func (u CPUUsage) ComputeCoresSince(earlier CPUUsage) (clientCores, serverCores float64) {
 	var serverTime time.Duration
 	for pid, total := range u.servers {
 		serverTime += total - earlier.servers[pid]
@@ -32,19 +32,19 @@ func (u cpuUsage) computeCoresSince(earlier cpuUsage) (clientCores, serverCores 
 	return divide((u.client - earlier.client).Seconds(), elapsed), divide(serverTime.Seconds(), elapsed)
 }
 
-// readCPUUsage samples this process and, unless pidFile is empty, the processes that it lists.
-func readCPUUsage(pidFile string) (cpuUsage, error) {
+// ReadCPUUsage samples this process and, unless pidFile is empty, the processes that it lists.
+func ReadCPUUsage(pidFile string) (CPUUsage, error) {
 	var self syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &self); err != nil {
-		return cpuUsage{}, fmt.Errorf("read the CPU time of this process: %w", err)
+		return CPUUsage{}, fmt.Errorf("read the CPU time of this process: %w", err)
 	}
-	usage := cpuUsage{time.Now(), time.Duration(self.Utime.Nano() + self.Stime.Nano()), map[string]time.Duration{}}
+	usage := CPUUsage{time.Now(), time.Duration(self.Utime.Nano() + self.Stime.Nano()), map[string]time.Duration{}}
 	if pidFile == "" {
 		return usage, nil
 	}
 	content, err := os.ReadFile(pidFile)
 	if err != nil {
-		return cpuUsage{}, fmt.Errorf("read PID file: %w", err)
+		return CPUUsage{}, fmt.Errorf("read PID file: %w", err)
 	}
 	processes := readProcessTable()
 	for pid := range strings.FieldsSeq(string(content)) {
@@ -53,7 +53,7 @@ func readCPUUsage(pidFile string) (cpuUsage, error) {
 		}
 	}
 	if len(usage.servers) == 0 {
-		return cpuUsage{}, fmt.Errorf("no process listed in %s is in /proc", pidFile)
+		return CPUUsage{}, fmt.Errorf("no process listed in %s is in /proc", pidFile)
 	}
 	return usage, nil
 }

@@ -170,21 +170,21 @@ func TestReadCPUUsageFindsListedProcess(t *testing.T) {
 	}
 	pidFile, pid := filepath.Join(t.TempDir(), "pids"), strconv.Itoa(os.Getpid())
 	require.NoError(t, os.WriteFile(pidFile, []byte("0\n"), 0o644))
-	_, err := readCPUUsage(pidFile)
+	_, err := ReadCPUUsage(pidFile)
 	require.ErrorContains(t, err, "no process")
 	require.NoError(t, os.WriteFile(pidFile, []byte("0\n"+pid+"\n"), 0o644))
-	usage, err := readCPUUsage(pidFile)
+	usage, err := ReadCPUUsage(pidFile)
 	require.NoError(t, err)
 	require.Contains(t, usage.servers, pid)
 }
 
 func TestDistributionsMatchWorkloadDefinition(t *testing.T) {
 	const sampleCount = 50_000
-	random, tenants := rand.New(rand.NewPCG(1, 2)), newTenantSampler(Zipf, DefaultTenants)
+	random, tenants := rand.New(rand.NewPCG(1, 2)), NewTenantSampler(Zipf, DefaultTenants)
 	busiestCount, residentSize := 0, 0
 	var payloadSizes []int
 	for index := range int64(sampleCount) {
-		if tenants.drawTenant(random) == busiestTenant {
+		if tenants.DrawTenant(random) == busiestTenant {
 			busiestCount++
 		}
 		residentSize += len(appendResidentValue(appendResidentKey(nil, index), index, 0))
@@ -228,7 +228,7 @@ func BenchmarkGenerator(b *testing.B) {
 		}
 		stripe := &run.stripes[w.random.IntN(stripeCount)]
 		stripe.takeTask(now)
-		job := generateJob(w.random, run.tenantNames[run.tenants.drawTenant(w.random)], now)
+		job := generateJob(w.random, run.tenantNames[run.tenants.DrawTenant(w.random)], now)
 		job.State = jobqueue.Ready
 		change := transition{from: job.Entry(), to: job.Entry()}
 		stripe.mutex.Lock()

@@ -18,7 +18,7 @@ type jobQueueRun struct {
 	client      *primakv.Client
 	config      jobqueue.Config
 	queue       *jobqueue.Queue
-	tenants     tenantSampler
+	tenants     TenantSampler
 	tenantNames []string
 	stripes     [stripeCount]jobQueueStripe
 	damage      damageLog
@@ -44,7 +44,7 @@ func newJobQueueRun(client *primakv.Client, options Options) (*jobQueueRun, erro
 	}
 	run := &jobQueueRun{
 		options: &options, client: client, lockTimeout: lockCleanupTimeout,
-		tenants: newTenantSampler(options.Distribution, options.Tenants),
+		tenants: NewTenantSampler(options.Distribution, options.Tenants),
 		config: jobqueue.Config{
 			Prefix: "q/" + options.RunID + "/", LeaseDuration: options.LeaseDuration,
 			Partitions: computePartitions(&options),
@@ -84,7 +84,7 @@ func (r *jobQueueRun) enqueueBacklog(ctx context.Context) error {
 		random := rand.New(rand.NewPCG(r.options.Seed, hashUint64(^uint64(batchIndex))))
 		jobs := make([]jobqueue.Job, min(backlogBatchSize, r.options.Backlog-batchIndex*backlogBatchSize))
 		for index := range jobs {
-			jobs[index] = generateJob(random, r.tenantNames[r.tenants.drawTenant(random)], time.Now())
+			jobs[index] = generateJob(random, r.tenantNames[r.tenants.DrawTenant(random)], time.Now())
 		}
 		err := updateUntilCommitted(ctx, r.client, func(txn *primakv.Txn) (err error) {
 			for index := 0; index < len(jobs) && err == nil; index++ {

@@ -42,7 +42,7 @@ func (r *jobQueueRun) step(w *worker, now time.Time) (sample, error) {
 		residentIndex = w.random.Int64N(r.options.ResidentKeys)
 	}
 	if current.kind == taskEnqueue {
-		current.tenant = int32(r.tenants.drawTenant(w.random))
+		current.tenant = int32(r.tenants.DrawTenant(w.random))
 	}
 	current.readsRecords = r.options.Plain
 	body := func(txn jobqueue.Txn) (err error) {

@@ -16,13 +16,13 @@ type measurement struct {
 	result   Result
 
 	intervalStart time.Time
-	startCPU      cpuUsage
+	startCPU      CPUUsage
 }
 
 // measure runs step from start until the end of Options.Duration or of the work. It passes some of
 // the intervals to report.
 func measure(ctx context.Context, options *Options, workload string, start time.Time, step stepFunc, report func(Interval)) (Result, error) {
-	if _, err := readCPUUsage(options.PIDFile); err != nil {
+	if _, err := ReadCPUUsage(options.PIDFile); err != nil {
 		return Result{}, err
 	}
 	sleepUntil(ctx, start)
@@ -85,13 +85,13 @@ func (m *measurement) closeInterval() Interval {
 func (m *measurement) endMeasuredTime(duration time.Duration) {
 	m.result.DurationSeconds = duration.Seconds()
 	if endCPU := m.sampleCPU(); !m.startCPU.sampledAt.IsZero() && !endCPU.sampledAt.IsZero() {
-		m.result.ClientCores, m.result.ServerCores = endCPU.computeCoresSince(m.startCPU)
+		m.result.ClientCores, m.result.ServerCores = endCPU.ComputeCoresSince(m.startCPU)
 	}
 }
 
 // sampleCPU returns zero after an error, which is not worth the loss of a run.
-func (m *measurement) sampleCPU() cpuUsage {
-	usage, err := readCPUUsage(m.options.PIDFile)
+func (m *measurement) sampleCPU() CPUUsage {
+	usage, err := ReadCPUUsage(m.options.PIDFile)
 	if err != nil {
 		m.options.logProgress("CPU usage is not reported: %v", err)
 	}

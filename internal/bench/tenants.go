@@ -12,11 +12,12 @@ const (
 	busiestTenant = 0
 )
 
-// tenantSampler draws tenant indexes. It holds their cumulative weights.
-type tenantSampler []float64
+// TenantSampler draws tenant indexes. It holds their cumulative weights.
+type TenantSampler []float64
 
-func newTenantSampler(distribution Distribution, tenantCount int) tenantSampler {
-	sampler, total := make(tenantSampler, tenantCount), 0.0
+// NewTenantSampler returns a sampler of the indexes below tenantCount.
+func NewTenantSampler(distribution Distribution, tenantCount int) TenantSampler {
+	sampler, total := make(TenantSampler, tenantCount), 0.0
 	for tenant := range sampler {
 		if distribution == Zipf {
 			total += getZipfWeight(tenant)
@@ -31,7 +32,17 @@ func newTenantSampler(distribution Distribution, tenantCount int) tenantSampler 
 // getZipfWeight returns the traffic of tenant relative to that of busiestTenant.
 func getZipfWeight(tenant int) float64 { return math.Pow(float64(tenant+1), -zipfTheta) }
 
-func (s tenantSampler) drawTenant(random *rand.Rand) int {
+// GetShare returns the probability with which DrawTenant returns tenant.
+func (s TenantSampler) GetShare(tenant int) float64 {
+	weight := s[tenant]
+	if tenant > 0 {
+		weight -= s[tenant-1]
+	}
+	return weight / s[len(s)-1]
+}
+
+// DrawTenant returns a random tenant index.
+func (s TenantSampler) DrawTenant(random *rand.Rand) int {
 	tenant, _ := slices.BinarySearch(s, random.Float64()*s[len(s)-1])
 	return tenant
 }
