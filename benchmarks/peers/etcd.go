@@ -18,7 +18,7 @@ const etcdClientCount = 4
 
 type etcdStore struct{ clients []*clientv3.Client }
 
-func startEtcd(ctx context.Context, _ *config, servers *serverGroup) (connection, error) {
+func startEtcd(ctx context.Context, _ *config, servers *serverGroup) (claimRunner, error) {
 	var endpoints, members []string
 	for index := range replicaCount {
 		endpoints = append(endpoints, "http://"+servers.getAddress(index))
@@ -31,32 +31,25 @@ func startEtcd(ctx context.Context, _ *config, servers *serverGroup) (connection
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
 			"--initial-cluster", strings.Join(members, ","), "--quota-backend-bytes", strconv.FormatInt(8<<30, 10),
 			"--auto-compaction-mode", "revision", "--auto-compaction-retention", "100000", "--log-level", "error"); err != nil {
-			return connection{}, err
+			return nil, err
 		}
 	}
 	store := new(etcdStore)
 	for range etcdClientCount {
 		client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
 		if err != nil {
-			store.close()
-			return connection{}, err
+			return nil, err
 		}
+		servers.addClient(func() { client.Close() })
 		store.clients = append(store.clients, client)
 	}
 	if err := servers.waitUntilReady(ctx, func(ctx context.Context) error {
 		_, err := store.ReadBatch(ctx, [][]byte{[]byte("probe")})
 		return err
 	}); err != nil {
-		store.close()
-		return connection{}, err
+		return nil, err
 	}
-	return newPeerConnection(store, store.close), nil
-}
-
-func (s *etcdStore) close() {
-	for _, client := range s.clients {
-		client.Close()
-	}
+	return newPeerRunner(store), nil
 }
 
 func buildEtcdGets(keys [][]byte) []clientv3.Op {

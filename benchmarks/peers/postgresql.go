@@ -34,28 +34,34 @@ synchronous_standby_names = 'ANY 1 (standby1, standby2)'
 `
 )
 
+var postgresPrograms = []string{"initdb", "postgres", "pg_basebackup"}
+
 type postgresStore struct{ pool *pgxpool.Pool }
 
-func startPostgres(ctx context.Context, c *config, servers *serverGroup) (connection, error) {
-	pool, err := pgxpool.New(ctx, fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable&pool_max_conns=%d", servers.getAddress(0), postgresPoolSize))
+func startPostgresClaims(ctx context.Context, c *config, servers *serverGroup) (claimRunner, error) {
+	pool, err := openPostgresPool(ctx, servers, fmt.Sprint("pool_max_conns=", postgresPoolSize))
 	if err != nil {
-		return connection{}, err
+		return nil, err
 	}
-	if err = startPostgresPrimary(ctx, c, servers, pool); err == nil {
-		err = startPostgresStandbys(ctx, c, servers, pool)
+	if err := startPostgres(ctx, c, servers, pool); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		// A fillfactor of 70 permits heap-only tuple updates.
-		_, err = pool.Exec(ctx, "CREATE TABLE kv (k bytea PRIMARY KEY, v bytea NOT NULL) WITH (fillfactor = 70)")
-	}
-	if err != nil {
-		pool.Close()
-		return connection{}, err
-	}
-	return newPeerConnection(postgresStore{pool}, pool.Close), nil
+	// A fillfactor of 70 permits heap-only tuple updates.
+	_, err = pool.Exec(ctx, "CREATE TABLE kv (k bytea PRIMARY KEY, v bytea NOT NULL) WITH (fillfactor = 70)")
+	return newPeerRunner(postgresStore{pool}), err
 }
 
-func startPostgresPrimary(ctx context.Context, c *config, servers *serverGroup, pool *pgxpool.Pool) error {
+// openPostgresPool returns a pool that connects to the primary on demand. parameters is a URL query.
+func openPostgresPool(ctx context.Context, servers *serverGroup, parameters string) (*pgxpool.Pool, error) {
+	pool, err := pgxpool.New(ctx, fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable&%s", servers.getAddress(0), parameters))
+	if err == nil {
+		servers.addClient(pool.Close)
+	}
+	return pool, err
+}
+
+// startPostgres starts a primary and its standbys, and probes them through pool.
+func startPostgres(ctx context.Context, c *config, servers *serverGroup, pool *pgxpool.Pool) error {
 	if os.Geteuid() == 0 {
 		servers.credential = &syscall.Credential{Uid: nobodyID, Gid: nobodyID}
 		if err := os.Chown(servers.directory, nobodyID, nobodyID); err != nil {
@@ -71,7 +77,10 @@ func startPostgresPrimary(ctx context.Context, c *config, servers *serverGroup, 
 	if err := servers.startServer("primary", "postgres", "-D", "primary", "-p", strconv.Itoa(c.basePort)); err != nil {
 		return err
 	}
-	return servers.waitUntilReady(ctx, pool.Ping)
+	if err := servers.waitUntilReady(ctx, pool.Ping); err != nil {
+		return err
+	}
+	return startPostgresStandbys(ctx, c, servers, pool)
 }
 
 func startPostgresStandbys(ctx context.Context, c *config, servers *serverGroup, pool *pgxpool.Pool) error {

@@ -3,9 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -15,30 +13,29 @@ import (
 )
 
 // startPrimaKV starts a cluster with default settings.
-func startPrimaKV(ctx context.Context, c *config, servers *serverGroup) (connection, error) {
+func startPrimaKV(ctx context.Context, c *config, servers *serverGroup) (*primakv.Client, error) {
 	executable, err := locatePrimaKV(ctx, c, servers)
 	if err != nil {
-		return connection{}, err
+		return nil, err
 	}
 	if err := servers.startServer("local", executable, "local", "--data-dir", "cluster", "--nodes", strconv.Itoa(replicaCount),
 		"--shards", strconv.Itoa(c.shardCount), "--base-port", strconv.Itoa(c.basePort)); err != nil {
-		return connection{}, err
+		return nil, err
 	}
-	if err := servers.waitUntilReady(ctx, func(context.Context) error {
-		output, err := os.ReadFile(filepath.Join(servers.directory, "local.log"))
-		if err == nil && !bytes.Contains(append([]byte("\n"), output...), []byte("\nready")) {
-			return errors.New(`"primakv local" has not printed its ready line`)
-		}
-		return err
-	}); err != nil {
-		return connection{}, err
+	if err := servers.waitForLog(ctx, "local", "\nready"); err != nil {
+		return nil, err
 	}
 	client, err := primakv.Open(ctx, primakv.Config{Endpoints: []string{servers.getAddress(0)}})
-	return connection{
-		runClaim: func(ctx context.Context, options bench.Options) (bench.Result, error) {
-			return bench.RunClaim(ctx, client, options)
-		},
-		close: func() { client.Close() },
+	if err == nil {
+		servers.addClient(func() { client.Close() })
+	}
+	return client, err
+}
+
+func startPrimaKVClaims(ctx context.Context, c *config, servers *serverGroup) (claimRunner, error) {
+	client, err := startPrimaKV(ctx, c, servers)
+	return func(ctx context.Context, options bench.Options) (bench.Result, error) {
+		return bench.RunClaim(ctx, client, options)
 	}, err
 }
 
@@ -51,6 +48,6 @@ func locatePrimaKV(ctx context.Context, c *config, servers *serverGroup) (string
 	if err != nil {
 		return "", fmt.Errorf("find the PrimaKV checkout (run inside it, or pass -primakv): %w", err)
 	}
-	executable := filepath.Join(servers.directory, "primakv")
+	executable := servers.getPath("primakv")
 	return executable, servers.runCommand(ctx, "go", "build", "-C", string(bytes.TrimSpace(checkout)), "-o", executable, "./cmd/primakv")
 }

@@ -4,19 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/primakv/primakv/internal/subprocess"
 )
 
 const (
 	replicaCount = 3
-	portCount    = 2 * replicaCount // An etcd member has two.
+	portCount    = 16 // RabbitMQ needs the most.
 	pidFileName  = "pids"
 	startTimeout = 2 * time.Minute
 	stopTimeout  = 15 * time.Second
@@ -24,11 +29,12 @@ const (
 
 // serverGroup owns the directory and the processes of one store.
 type serverGroup struct {
-	directory  string
-	cpuList    string
-	basePort   int
-	credential *syscall.Credential // The user of later commands, or nil for this process's.
-	servers    []*server
+	directory     string
+	cpuList       string
+	basePort      int
+	credential    *syscall.Credential // The user of later commands, or nil for this process's.
+	servers       []*server
+	clientClosers []func()
 }
 
 type server struct {
@@ -53,6 +59,46 @@ func newServerGroup(c *config, storeName string) (*serverGroup, error) {
 	return group, err
 }
 
+// runWithServers calls measure with a new group, and stops the group. It keeps the directory after a failure.
+func runWithServers(ctx context.Context, c *config, storeName string, measure func(*serverGroup) error) error {
+	servers, err := newServerGroup(c, storeName)
+	if err != nil {
+		return err
+	}
+	log.Printf("%s: starting in %s", storeName, servers.directory)
+	err = measure(servers)
+	if servers.stopAll(); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%s: %w (logs and data are in %s)", storeName, err, servers.directory)
+	}
+	return errors.Join(err, os.RemoveAll(servers.directory))
+}
+
+// addClient makes stopAll call closeClient before it stops the servers.
+func (g *serverGroup) addClient(closeClient func()) {
+	g.clientClosers = append(g.clientClosers, closeClient)
+}
+
+// listCPUs returns the distinct CPUs of this process and of the started servers.
+func (g *serverGroup) listCPUs() (cpus []uint64, err error) {
+	for _, pid := range []int{os.Getpid(), g.servers[0].process.PID()} {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return nil, err
+		}
+		status, err := process.NewStatus()
+		if err != nil {
+			return nil, err
+		}
+		cpus = append(cpus, status.CpusAllowedList...)
+	}
+	slices.Sort(cpus)
+	return slices.Compact(cpus), nil
+}
+
+func formatNodeName(index int) string { return fmt.Sprint("node", index) }
+
+func (g *serverGroup) getPath(name string) string { return filepath.Join(g.directory, name) }
+
 func (g *serverGroup) getAddress(index int) string {
 	return fmt.Sprintf("127.0.0.1:%d", g.basePort+index)
 }
@@ -74,7 +120,7 @@ func (g *serverGroup) runCommand(ctx context.Context, arguments ...string) error
 
 // startServer starts a program in the group's directory, with its output in name.log.
 func (g *serverGroup) startServer(name string, arguments ...string) error {
-	process, err := subprocess.StartWithLog(g.newCommand(context.Background(), arguments...), filepath.Join(g.directory, name+".log"))
+	process, err := subprocess.StartWithLog(g.newCommand(context.Background(), arguments...), g.getPath(name+".log"))
 	if err != nil {
 		return err
 	}
@@ -83,7 +129,7 @@ func (g *serverGroup) startServer(name string, arguments ...string) error {
 }
 
 func (g *serverGroup) appendToFile(name, text string) error {
-	file, err := os.OpenFile(filepath.Join(g.directory, name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	file, err := os.OpenFile(g.getPath(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
 	}
@@ -111,8 +157,22 @@ func (g *serverGroup) waitUntilReady(ctx context.Context, probe func(context.Con
 	}
 }
 
+// waitForLog waits until the output of serverName contains text. A newline also matches its beginning.
+func (g *serverGroup) waitForLog(ctx context.Context, serverName, text string) error {
+	return g.waitUntilReady(ctx, func(context.Context) error {
+		output, err := os.ReadFile(g.getPath(serverName + ".log"))
+		if err == nil && !strings.Contains("\n"+string(output), text) {
+			return fmt.Errorf("server %s has not printed %q", serverName, text)
+		}
+		return err
+	})
+}
+
 // stopAll sends SIGINT, and SIGKILL after stopTimeout. A signal fails only if its server has exited.
 func (g *serverGroup) stopAll() {
+	for _, closeClient := range g.clientClosers {
+		closeClient()
+	}
 	deadline := time.Now().Add(stopTimeout)
 	for _, server := range g.servers {
 		_ = server.process.Signal(syscall.SIGINT)

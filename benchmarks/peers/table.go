@@ -30,9 +30,13 @@ func writeJSONLines(output io.Writer, measurements []measurement) error {
 	return nil
 }
 
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
+}
+
 // writeTable writes the stores of each level next to each other, and then their best rates.
-func writeTable(output io.Writer, c *config, measurements []measurement) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
+func writeTable(output io.Writer, c *claimComparison, measurements []measurement) error {
+	table := newTable(output)
 	fmt.Fprintln(table, "mode\tworkers\tstore\ttxn/s\tp50 ms\tp99 ms\tattempts\tserver µs/txn\tclient µs/txn\tfailed\tviolations\t")
 	var modes []bench.Distribution
 	for _, level := range c.levels {
