@@ -45,7 +45,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 	byKey := slices.Grow(make([]keyUse, 0, 2*typicalKeyCount), t.keys.writeCount)
 	shards := append(make([]keyspace.GroupID, 0, t.keys.writeCount+1), primaryShard)
 	var digest uint64
-	var growthAllowance uint32
+	deleteCount, maxKeySize := 0, 0
 	conditionCount := 0
 	hasSnapshot := !t.NeedsSnapshot() && !t.options.HasOldStartTS
 	t.keys.iterate(func(_ string, use keyUse) bool {
@@ -56,8 +56,9 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 			shard := t.coordinator.locateKey(use.mutation.Key)
 			slots, shards = append(slots, newShardSlot(shard, len(byKey))), append(shards, shard)
 			byKey, digest = append(byKey, use), extendDigest(digest, use)
+			maxKeySize = max(maxKeySize, len(use.mutation.Key))
 			if use.mutation.Operation == wire.Operation_DELETE {
-				growthAllowance += diskspace.GetGrowthAllowance(len(use.mutation.Key))
+				deleteCount++
 			}
 		}
 		if use.condition != nil {
@@ -86,7 +87,7 @@ func (t *Txn) planPrewrites(primaryShard keyspace.GroupID) ([]participant, []key
 		p.shard, p.request.Group, p.request.Body, p.body.Prewrite = shard, shard, &p.body, &p.prewrite
 		p.prewrite = wire.PrewriteRequest{
 			Mutations: byShard[start:], Conditions: conditions, Digest: digest, Priority: t.queue.priority, RestoreLoad: t.options.RestoreLoad,
-			GrowthAllowance: growthAllowance,
+			GrowthAllowance: uint32(deleteCount) * diskspace.GetGrowthAllowance(maxKeySize),
 			FailFast:        t.options.UsesRetry && t.options.Retry.Attempt == 0, // A later attempt waits, so that it cannot starve.
 		}
 		if shard == primaryShard {

@@ -70,9 +70,9 @@ func GetLevel(space *wire.DiskSpace) Level {
 	return Ample
 }
 
-// GetGrowthAllowance returns the bytes that a transaction may add at level Critical for its deletion of a key of keySize
-// bytes. They suffice to replace an index entry and to create a lease and a counter, which repeat parts of that key.
-func GetGrowthAllowance(keySize int) uint32 { return uint32(4 * (keySize + 64)) }
+// GetGrowthAllowance returns the bytes that a transaction may add at level Critical for each key that it deletes, if its
+// longest key has maxKeySize bytes. They suffice for an index entry, a lease and a counter, which repeat parts of that key.
+func GetGrowthAllowance(maxKeySize int) uint32 { return uint32(4 * (maxKeySize + 64)) }
 
 // HasRoomFor reports whether a compaction or a snapshot may write size more bytes.
 func HasRoomFor(space *wire.DiskSpace, size int64) bool {

@@ -42,7 +42,7 @@ func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
 	}
 	size, allowance := measureMutations(prewrite), int(prewrite.GrowthAllowance)
 	if limitsGrowth := level > diskspace.Full || level == diskspace.Full && allowance == 0; limitsGrowth && size > allowance {
-		if l.startPreload(*r, appendConditionKeys(listStoredKeys(prewrite), prewrite), math.MaxUint64) {
+		if l.startPreload(*r, listMutatedKeys(prewrite), math.MaxUint64) {
 			return false
 		}
 		if l.measureGrowth(prewrite) > allowance {
@@ -91,28 +91,24 @@ func (l *leader) measureUndo(prewrite *wire.PrewriteRequest) (size int) {
 	return size
 }
 
-// listStoredKeys returns the keys that prewrite puts or adds to.
-func listStoredKeys(prewrite *wire.PrewriteRequest) (keys [][]byte) {
+func listMutatedKeys(prewrite *wire.PrewriteRequest) (keys [][]byte) {
 	for _, mutation := range prewrite.Mutations {
-		if mutation.Operation != wire.Operation_DELETE {
-			keys = append(keys, mutation.Key)
-		}
+		keys = append(keys, mutation.Key)
 	}
 	return keys
 }
 
-// measureGrowth returns the bytes that the puts and adds of prewrite store beyond the values that they replace.
+// measureGrowth returns the bytes that prewrite stores beyond those that it replaces or deletes.
 func (l *leader) measureGrowth(prewrite *wire.PrewriteRequest) (growth int) {
 	defer l.responses.clearValues()
 	latest := l.responses.addValue()
 	for _, mutation := range prewrite.Mutations {
-		if mutation.Operation == wire.Operation_DELETE {
-			continue
+		if mutation.Operation != wire.Operation_DELETE {
+			growth += len(mutation.Key) + len(mutation.Value)
 		}
-		if l.readKey(mutation.Key, math.MaxUint64, latest); !latest.Found {
-			growth += len(mutation.Key)
+		if l.readKey(mutation.Key, math.MaxUint64, latest); latest.Found {
+			growth -= len(mutation.Key) + len(latest.Value)
 		}
-		growth += len(mutation.Value) - len(latest.Value)
 	}
 	return growth
 }

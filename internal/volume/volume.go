@@ -55,7 +55,7 @@ type Volume struct {
 func Open(base vfs.FS, directory string, logger *slog.Logger) (*Volume, error) {
 	v := &Volume{base: base, directory: directory, logger: logger, wakeup: make(chan struct{}, 1), stop: make(chan struct{})}
 	v.ballast.path = filepath.Join(directory, BallastFileName)
-	if err := v.measureSpace(); err != nil {
+	if err := v.measureSpace(true); err != nil {
 		return nil, err
 	}
 	v.poller.Go(v.pollSpace)
@@ -82,14 +82,16 @@ func (v *Volume) pollSpace() {
 	defer ticker.Stop()
 	reporter := levelReporter{logger: v.logger}
 	for {
+		isTick := false
 		select {
 		case <-v.stop:
 			return
 		case <-v.wakeup:
 		case now := <-ticker.C:
+			isTick = true
 			reporter.reportLevel(v.GetSpace(), now)
 		}
-		if err := v.measureSpace(); err != nil {
+		if err := v.measureSpace(isTick); err != nil {
 			v.logger.Warn("cannot measure the free disk space", "directory", v.directory, "error", err)
 		}
 	}
@@ -108,14 +110,14 @@ func (v *Volume) recordWrite(size int) {
 	}
 }
 
-func (v *Volume) measureSpace() error {
+func (v *Volume) measureSpace(mayWalk bool) error {
 	v.unmeasuredBytes.Store(0)
 	space, err := v.adjustBallast()
 	if err != nil {
 		return err
 	}
 	change := space.FreeBytes - v.freeBytesAtWalk
-	if v.GetSpace() == nil || max(change, -change) > v.GetSpace().ReserveBytes/resolution {
+	if mayWalk && max(change, -change) >= v.GetSpace().GetReserveBytes()/resolution {
 		v.storedBytes, v.freeBytesAtWalk = v.measureFiles(), space.FreeBytes
 	}
 	space.ReserveBytes = diskspace.ComputeReserve(v.storedBytes)

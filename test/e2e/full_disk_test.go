@@ -28,8 +28,10 @@ const (
 	exitDiskFull = 7
 
 	fullDiskWorkerCount = 8
-	fullDiskTenant      = "acme"
 )
+
+// fullDiskTenant is long, because each lease and index entry repeats it.
+var fullDiskTenant = strings.Repeat("acme", 1000)
 
 // fullDiskQueue fills and drains a queue.
 type fullDiskQueue struct {
