@@ -43,7 +43,12 @@ func TestOperationsAreAtomic(t *testing.T) {
 				return wrapper.(jobqueue.Txn)
 			})
 		},
-		"concurrent commit":          testCommitDuringEnqueue,
+		"concurrent commit": func(f fixture) {
+			testCommitDuringEnqueue(f, func(txn *primakv.Txn) jobqueue.Txn { return slowAddTxn{txn} })
+		},
+		"concurrent commit through a wrapper without Unwrap": func(f fixture) {
+			testCommitDuringEnqueue(f, func(txn *primakv.Txn) jobqueue.Txn { return struct{ jobqueue.Txn }{slowAddTxn{txn}} })
+		},
 		"unavailable read":           testIgnoredUnavailableRead,
 		"aborted count of two users": testTwoQueuesInAbortedTxn,
 	})
@@ -51,6 +56,8 @@ func TestOperationsAreAtomic(t *testing.T) {
 
 // opaqueTxn has no ID, and so stands for an implementation that is no wrapper.
 type opaqueTxn struct{ jobqueue.Txn }
+
+func (*opaqueTxn) Unwrap() *primakv.Txn { return nil }
 
 func (*opaqueTxn) ID() primakv.TxnID { return primakv.TxnID{} }
 
@@ -99,7 +106,7 @@ func (t slowAddTxn) Add(key []byte, delta int64) error {
 	return t.Txn.Add(key, delta)
 }
 
-func testCommitDuringEnqueue(f fixture) {
+func testCommitDuringEnqueue(f fixture, wrap func(*primakv.Txn) jobqueue.Txn) {
 	var expected jobqueue.Counts
 	for index := range 100 {
 		txn, err := f.client.Begin(f.Context())
@@ -107,7 +114,7 @@ func testCommitDuringEnqueue(f fixture) {
 		var enqueueErr error
 		var group sync.WaitGroup
 		group.Go(func() {
-			_, enqueueErr = f.queue.Enqueue(f.Context(), slowAddTxn{txn}, jobqueue.Job{ID: jobqueue.NewID(), Tenant: tenant})
+			_, enqueueErr = f.queue.Enqueue(f.Context(), wrap(txn), jobqueue.Job{ID: jobqueue.NewID(), Tenant: tenant})
 		})
 		time.Sleep(time.Duration(index) * time.Microsecond)
 		commitErr := txn.Commit(f.Context())
@@ -131,7 +138,7 @@ func testIgnoredUnavailableRead(f fixture) {
 	require.Empty(f, f.listJobs())
 }
 
-// Without Unwrap, an enqueue stores the count in its own transaction.
+// Without a client, an enqueue stores the count in its own transaction.
 func testTwoQueuesInAbortedTxn(f fixture) {
 	config := jobqueue.Config{Prefix: f.prefix, Partitions: map[string]int{tenant: 4}}
 	first, second := f.openQueue(config), f.openQueue(config)
@@ -166,6 +173,9 @@ type countingTxn struct {
 	mutex                sync.Mutex
 	readCount, byteCount int
 }
+
+// Unwrap hides the client, so that t sees every read.
+func (*countingTxn) Unwrap() *primakv.Txn { return nil }
 
 func (t *countingTxn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	values, err := t.Txn.BatchGet(ctx, keys)

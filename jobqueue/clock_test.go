@@ -27,3 +27,5 @@ func TestEnqueueAfterBackwardClockStepIsDueAtOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, job.ReadyAt.After(time.Now()), "ReadyAt is %v", job.ReadyAt)
 }
+
+func (discardingTxn) Unwrap() *primakv.Txn { return nil }

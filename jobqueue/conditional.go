@@ -15,6 +15,7 @@ import (
 // lease is exactly what the latest claim or heartbeat stored. Call Heartbeat then, which also accepts a
 // lease from before a heartbeat of unknown outcome, or reports ErrLeaseLost.
 func (q *Queue) HeartbeatIf(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	return q.renewLease(ctx, txn, lease, layout.AppendLease(nil, layout.Lease(lease)), now)
 }
@@ -22,6 +23,7 @@ func (q *Queue) HeartbeatIf(ctx context.Context, txn Txn, lease Lease, now time.
 // CompleteIf is Complete without a read. The transaction fails with primakv.ErrConditionFailed unless
 // claimed.Job is what the claim returned and claimed.Lease is as for HeartbeatIf. Call Complete then.
 func (q *Queue) CompleteIf(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time) (Job, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	job := claimed.Job
 	job.State, job.EndedAt = Finished, now
@@ -30,6 +32,7 @@ func (q *Queue) CompleteIf(ctx context.Context, txn Txn, claimed ClaimedJob, now
 
 // RetryIf is Retry without a read, with the condition of CompleteIf. Call Retry if that fails.
 func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time, delay time.Duration) (Job, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	job := requeueOrExpire(claimed.Job, now, delay)
 	return job, q.endAttemptIf(ctx, txn, claimed, job)
@@ -38,6 +41,7 @@ func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now ti
 // DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
 // The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
 func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	buffers := acquireBuffers()
 	defer buffers.release()

@@ -22,6 +22,7 @@ type ClaimedJob struct {
 // Enqueue calls where that is equal. If the queue holds a job with the same ID, in any state, the
 // transaction fails with primakv.ErrConditionFailed.
 func (q *Queue) Enqueue(ctx context.Context, txn Txn, job Job) (Job, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	buffers := acquireBuffers()
 	defer buffers.release()
@@ -62,6 +63,7 @@ func (q *Queue) Claim(ctx context.Context, txn Txn, tenant string, partition int
 // fields, exceed 4 MiB, and before a job with which CompleteIf of all its jobs might not fit one transaction.
 // It takes the round trips of Claim, and more for the Queue's first batch of a tenant.
 func (q *Queue) ClaimBatch(ctx context.Context, txn Txn, tenant string, partition int, now time.Time, limit int) ([]ClaimedJob, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	if err := cmp.Or(q.checkPartition(Ready, tenant, partition), checkBatchSize(limit)); err != nil {
 		return nil, err
@@ -136,6 +138,7 @@ func (q *Queue) startAttempt(ctx context.Context, txn Txn, indexed indexedJob, n
 
 // Heartbeat returns lease with a new expiry, or ErrLeaseLost.
 func (q *Queue) Heartbeat(ctx context.Context, txn Txn, lease Lease, now time.Time) (Lease, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	values, err := txn.BatchGet(ctx, [][]byte{q.keys.AppendLease(nil, lease.JobID[:])})
 	if err != nil {
@@ -164,6 +167,7 @@ func (q *Queue) renewLease(ctx context.Context, txn Txn, stored Lease, storedVal
 
 // Complete makes the leased job Finished, or returns ErrLeaseLost.
 func (q *Queue) Complete(ctx context.Context, txn Txn, lease Lease, now time.Time) (Job, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
@@ -176,6 +180,7 @@ func (q *Queue) Complete(ctx context.Context, txn Txn, lease Lease, now time.Tim
 // Retry makes the leased job Ready after delay, or returns ErrLeaseLost. A job that could not run
 // by then expires.
 func (q *Queue) Retry(ctx context.Context, txn Txn, lease Lease, now time.Time, delay time.Duration) (Job, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	job, stored, err := q.readLeasedJob(ctx, txn, lease)
 	if err != nil {
@@ -188,6 +193,7 @@ func (q *Queue) Retry(ctx context.Context, txn Txn, lease Lease, now time.Time, 
 // RequeueStalled revokes the oldest expired lease in one shared partition, or returns ErrEmpty. The
 // job becomes Ready, or expires if it cannot run again.
 func (q *Queue) RequeueStalled(ctx context.Context, txn Txn, partition int, now time.Time) (job Job, revoked Lease, err error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	if err := q.checkPartition(Running, "", partition); err != nil {
 		return Job{}, Lease{}, err
@@ -212,6 +218,7 @@ func (q *Queue) DeleteOldest(ctx context.Context, txn Txn, state State, partitio
 
 // DeleteOldestBatch is like DeleteOldest for 1 to limit jobs, in the same number of round trips.
 func (q *Queue) DeleteOldestBatch(ctx context.Context, txn Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
+	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
 	if err := cmp.Or(checkEnded(state), q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
 		return nil, err

@@ -13,7 +13,8 @@ import (
 // Txn is the part of [*primakv.Txn] that the writing operations use, with the same contracts. In particular,
 // the methods must copy the keys and values that they retain.
 //
-// A wrapper of a *primakv.Txn should also have its method Unwrap, as one that embeds it does. Any other implementation
+// A wrapper of a *primakv.Txn either has its method Unwrap, as one that embeds it does, or forwards BatchGet with its
+// context: without Unwrap, each operation starts with a BatchGet of no keys. Any other implementation
 // must not commit while an operation runs, reads the partition counts in its own transactions, and passes no job in an outage.
 // If a wrapper blocks an operation for a second while Commit waits for it, as one that holds a mutex in all its methods
 // does, the transaction fails with primakv.ErrTxnAborted.
@@ -29,9 +30,30 @@ type Txn interface {
 	Rollback(ctx context.Context) error
 }
 
+type txnWrapper interface{ Unwrap() *primakv.Txn }
+
+// resolvedWrapper adds Unwrap to a caller's wrapper.
+type resolvedWrapper struct {
+	Txn
+	target *client.Txn
+}
+
+func (w resolvedWrapper) Unwrap() *primakv.Txn { return (*primakv.Txn)(w.target) }
+
+// resolveWrapper finds the transaction behind a wrapper without Unwrap, whose Commit would otherwise not wait for the
+// operation, and could store a part of it.
+func resolveWrapper(ctx context.Context, txn Txn) Txn {
+	if _, hasUnwrap := txn.(txnWrapper); !hasUnwrap {
+		if target := client.FindTxn(ctx, txn.BatchGet); target != nil {
+			return resolvedWrapper{txn, target}
+		}
+	}
+	return txn
+}
+
 // getClientTxn returns nil unless txn is or wraps a *primakv.Txn.
 func getClientTxn(txn Txn) *client.Txn {
-	if wrapper, ok := txn.(interface{ Unwrap() *primakv.Txn }); ok {
+	if wrapper, ok := txn.(txnWrapper); ok {
 		return (*client.Txn)(wrapper.Unwrap())
 	}
 	return nil

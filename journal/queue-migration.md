@@ -29,6 +29,8 @@ A queue is old exactly if it has a legacy counter, and current operations write 
 - **Partition counts** are stored in a transaction of their own, on one shard. A prepared enqueue used to lock its count, and most of the former lookups worked around that lock.
   A claim that finds a job no longer waits for the counts. Only `ErrEmpty` needs them, and becomes `ErrUnavailable` without them.
 - **Wrappers** of a transaction have `Unwrap`, as in `net/http`. A new method in the interface would have broken every implementation.
+  With `Unwrap` alone, a wrapper that followed the earlier manual still compiled, but a concurrent `Commit` no longer waited for its operation: 92 jobs were stored
+  although only 3 of 100 enqueues had succeeded. A wrapper without `Unwrap` therefore still gets the empty `BatchGet`.
 
 ## Measurements
 

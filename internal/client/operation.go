@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -9,6 +10,23 @@ import (
 
 // wrappedOperationTimeout is how long a commit waits for an operation on a wrapper that does not read.
 const wrappedOperationTimeout = time.Second
+
+// probeKey is the context key of the **Txn that FindTxn waits for.
+type probeKey struct{}
+
+// FindTxn returns the Txn to which batchGet forwards, through any wrappers, or nil. It reads nothing.
+func FindTxn(ctx context.Context, batchGet func(context.Context, [][]byte) ([][]byte, error)) (found *Txn) {
+	_, _ = batchGet(context.WithValue(ctx, probeKey{}, &found), nil) // The next real call reports any failure.
+	return found
+}
+
+func (t *Txn) answerProbe(ctx context.Context) (isProbe bool) {
+	found, isProbe := ctx.Value(probeKey{}).(**Txn)
+	if isProbe {
+		*found = t
+	}
+	return isProbe
+}
 
 // GetClient returns the client that runs t.
 func (t *Txn) GetClient() *Client { return t.client }

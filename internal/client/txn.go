@@ -142,6 +142,9 @@ func (t *Txn) Prepared() coordinator.PreparedTxn {
 
 // BatchGet implements primakv.Txn.BatchGet.
 func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	if len(keys) == 0 && t.answerProbe(ctx) {
+		return nil, nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	read, err := t.txn.NewRead(keys)
