@@ -7,7 +7,7 @@ A fix therefore needs state outside the request.
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | design | defect |
 | --- | --- |
@@ -17,12 +17,13 @@ Only the last was built.
 | The same, but only `Begin` creates the entry | `Begin` and every single `Read` then need a second shard and memory. A delayed copy of that request recreates an entry on the next leader. |
 | Register hashes, and refuse a commit that lacks one | No error fits. A `skipLocked` scan that is repeated after a lost reply registers a token that a correct caller never saw, so `invalid_argument` is wrong. With `aborted`, a caller that always omits a token loops forever. |
 | `Commit` first asks the leader for the reads | One more round trip in every commit, and no repetition can commit after a failover. |
-| Register tokens above a floor, and compare a digest in the prewrite | See the costs below. |
+| Register tokens in the leader's memory above a floor, and compare a digest in the prewrite | A new leader aborts every open transaction, even one without a read: 37 of 1,815 during 10 graceful restarts. `TestGatewayCommitsOutlastShortStalls` failed. A handover of the registry would not survive a crash, and a new leader cannot tell whether asynchronous replication has lost a read. |
+| The same, with each token's hash in the shard's log | See the costs below. |
 
 ## The design
 
-- A registry is complete above a **floor**, so a missing entry there proves that nothing was read. A registration needs the read lease, and a new leader's floor is the end of the earlier leases.
-  A deposed leader can therefore register nothing above it. An eviction drops the oldest transaction and raises the floor, which bounds the memory without ever refusing a read.
+- A registry is complete above a **floor**, so a missing entry there proves that nothing was read. Every replica builds its own from the log. A checkpoint stores only the highest registered
+  start timestamp, which is the floor of a replica that starts from it. An eviction drops the oldest transaction and raises the floor, which bounds the memory without ever refusing a read.
 - The primary's prewrite carries a digest of the tokens. If it differs, the gateway fetches the registered tokens and commits with them. If the leader lacks one, the transaction aborts.
 - The prepared record keeps that digest. A repetition with the same tokens commits on any later leader, and one with others is checked again.
 - A read is registered before its reply. One that misses the prewrite has thus returned after the mutations were chosen, and needs no check.
@@ -36,13 +37,13 @@ With a floor of 0 on a new leader, which is the third design above, `TestLeaderC
 
 ## Costs
 
-| call | added round trips between nodes, none replicated |
+| call | added round trips between nodes |
 | --- | ---: |
 | `Begin`, a read without `txn`, `Commit` with all tokens or with a `nextTxn` | 0 |
-| a read with `txn` | 1 |
+| a read with `txn` | 1, and a replication round |
 | `Commit` that omits a token | 2 |
 
-Medians of 300 to 600 calls in ms, over HTTP/JSON on 3 nodes with 128 shards, in three alternating runs. They shared 4 CPUs of a machine with a load average of about 80, so only the differences within a run mean much.
+These figures precede the replication of the hashes. Medians of 300 to 600 calls in ms, over HTTP/JSON on 3 nodes with 128 shards, in three alternating runs. They shared 4 CPUs of a machine with a load average of about 80, so only the differences within a run mean much.
 
 | call | before | after |
 | --- | --- | --- |
@@ -53,7 +54,7 @@ Medians of 300 to 600 calls in ms, over HTTP/JSON on 3 nodes with 128 shards, in
 | `Commit` with one of them | 19.1, 18.6, 14.4 | 30.6, 19.7, 15.8 |
 | `bench jobqueue --gateway --workers 64`, txn/s | 474, 489, 494 | 346, 418, 614 |
 
-A leader change of the primary's shard aborts the gateway transactions that have a snapshot but no prewrite yet, even those without a registered read: the new leader cannot know that they have none.
+Only the leader that logged a token has its content, so a commit that omits it aborts after a leader change. With all tokens, the registry aborted none of 1,361 during 10 restarts.
 A `Read` could register in parallel with its own requests. That was left out because a `Scan` cannot, and because a refused `Read`, as of an empty key, would then fail the commit.
 
 **Tests.** `read_tracking_test.go` in `internal/gateway`, `registered_reads_test.go` in `internal/shard`, and package `readregistry`.

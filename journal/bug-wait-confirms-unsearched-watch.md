@@ -16,3 +16,6 @@ its outcome is applied. Watches are now confirmed by ID and no longer up to an I
 
 On real nodes, the tester saw `fired: false` in 300 of 300 concurrent calls on 2 million keys, and in up to 168 of 200 calls after a cross-shard commit. With the fix, none did.
 In one of two runs, on an overloaded machine, the search behind 2 million deleted keys took over 5 s, and the call ended with `unavailable`.
+
+**Entries.** That fix asked the primaries only for a change watch. A watch for an entry still answered `fired: false` behind the lock of an acknowledged put: in 3 of 607 calls
+on real nodes, and in 1 of 476 at 4a1791b. It now asks too. `TestEntryWatchIsNotConfirmedBehindTheLockOfACommittedPut` is the test.

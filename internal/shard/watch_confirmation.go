@@ -35,7 +35,7 @@ func (l *leader) confirmWatches(watches []*watch, requestedAt, delay time.Durati
 		if w.element == nil {
 			return true
 		}
-		if !w.isFirstScanComplete() || w.kind == wire.WatchKind_WATCH_CHANGE && l.queryLockHolders(w.watched, requestedAt) {
+		if !w.isFirstScanComplete() || l.queryLockHolders(w.watched, requestedAt) {
 			return false
 		}
 		if !w.session.hasEvents() {

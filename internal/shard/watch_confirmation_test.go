@@ -101,6 +101,18 @@ func TestWatchBehindALockIsConfirmedOnlyIfItsPrimaryHasNotCommitted(t *testing.T
 	}
 }
 
+func TestEntryWatchIsNotConfirmedBehindTheLockOfACommittedPut(t *testing.T) {
+	c := &confirmingClient{harness: newHarness(t)}
+	datadriven.RunTestFromString(t, "prewrite txn=20 put=(k:v) secondary ttl=60000\n----\nprewrite 20: prepared min-commit=21\n", c.runCommand)
+	c.addAndConfirm(&wire.Watch{Id: 1, Kind: wire.WatchKind_WATCH_ENTRY}, "k")
+	c.advanceTime(time.Second)
+	require.Empty(t, c.confirmedIDs)
+	c.answerPrimaryCalls(&wire.Response{Body: &wire.Response_Status{Status: &wire.TxnStatus{State: wire.TxnState_COMMITTED, CommitTs: 21, Participants: []uint32{1, 2}}}})
+	c.advanceTime(time.Second)
+	require.Equal(t, []uint64{1}, c.firedIDs)
+	require.Empty(t, c.confirmedIDs)
+}
+
 func TestWatchIsNotConfirmedBesideAFreeEntryWithAnOffer(t *testing.T) {
 	const dueAt = time.Hour
 	for name, test := range map[string]struct {
