@@ -48,7 +48,7 @@ func (c *Client) Close() error {
 // ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
 // therefore have no effects outside the transaction that are unsafe to repeat.
 //
-// The first read of the first attempt does not wait for the snapshot's timestamp. If a concurrent
+// The first read of the first two attempts may precede the snapshot's timestamp. If a concurrent
 // commit makes it differ from that snapshot, a later read may fail with ErrConflict, and Update reruns fn
 // even if it wrote nothing or returned an error.
 //
