@@ -57,7 +57,7 @@ and no commit needs fewer disks. Its price: from the demotion until the promotio
 | --- | --- | --- |
 | A demoted voter is any learner. | By reading: placement replaces a stalled learner after 10 s, and Raft restarted in the joint configuration loses `LearnersNext`, so it removes the voter. | The checkpoint lists it, and reports count it as a voter. |
 | A removal counts only the voters. | `TestDrainKeepsTheQuorumOfTheMetadataGroup` went from 3 live copies to 2. | It counts the demoted one. |
-| Only silence demotes. | `TestLocalIsReadyWhileAJoinedNodeIsDown` hung: it stops one node, and restarts the others at once. | A node that stops gracefully waits for its demotion. |
+| Only silence demotes. | `TestLocalIsReadyWhileAJoinedNodeIsDown` hung: it stops one node, and restarts the others at once. | A node that stops gracefully waits for its demotion. A transfer of the leadership to it still blocked that in 4 of 6 runs, and is now cancelled: 0 of 20. |
 | A hung disk is demoted after 10 s. | With syncs of 10 to 20 s, `TestElectionConvergesWithAVoterWhoseSyncsAreSlow` lost its leader for good. | One minute. |
 | A leader of two voters waits for its quorum check when the other restarts. | Commits resumed after 3.0 and 3.2 s in two simulator seeds. | It campaigns at the rejoin request. |
 | Each leader counts the silence from its election. | Two transfers kept a dead node a voter for 6.5 s, in 1 of 1,500 seeds. | The node's probes count it, from the group's last outage. |

@@ -88,7 +88,8 @@ func (r *replica) commitsWithout(excluded *peer) bool {
 
 // awaitsOwnDemotion reports whether a node that shuts down should wait, so that the other nodes can restart without it at once.
 func (r *replica) awaitsOwnDemotion() bool {
-	return r.leaderID != 0 && r.leadership == nil && r.isVoter(r.id) && r.recovery.IsTrusted() && (r.allowsDemotion() || r.isDemoted(r.id))
+	isMoveEnding := len(r.applied.Voters) > len(r.getDesiredNodes())
+	return r.leaderID != 0 && r.leadership == nil && r.isVoter(r.id) && r.recovery.IsTrusted() && (r.allowsDemotion() || isMoveEnding || r.isDemoted(r.id))
 }
 
 // campaignIfRejoinNeedsElection spares a leader of two voters the wait for its quorum check. No quorum can confirm it

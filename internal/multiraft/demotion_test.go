@@ -214,3 +214,24 @@ func TestLastVoterToReconnectAfterAnOutageKeepsItsVote(t *testing.T) {
 	c.crash(1)
 	c.write(0, 1)
 }
+
+// The node ignores the transfer, during which the leader proposes nothing.
+func TestTransferToAStoppingNodeDoesNotPreventItsDemotion(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.Advance(time.Second)
+	isStopped, leader := false, c.getReplica(1, 0)
+	c.getNode(3).process.host.TransferLeaderships(func() { isStopped = true })
+	require.True(t, leader.transferToBest(func(p *peer) bool { return p.id == 3 }))
+	c.waitUntil(500*time.Millisecond, func() bool { return isStopped })
+	require.True(t, leader.isDemoted(3))
+}
+
+func TestNodeThatStopsAtTheEndOfAMoveWaitsForItsDemotion(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+	isStopped, leader := false, c.getReplica(1, 0)
+	c.setPlacement(0, 1, 2, 4)
+	c.waitUntil(time.Minute, func() bool { return len(c.getReplica(2, 0).applied.Voters) == 4 })
+	c.getNode(2).process.host.TransferLeaderships(func() { isStopped = true })
+	c.waitUntil(time.Second, func() bool { return isStopped })
+	require.True(t, leader.isDemoted(2))
+}

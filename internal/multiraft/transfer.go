@@ -95,9 +95,9 @@ func (r *replica) transferToBest(isEligible func(*peer) bool) bool {
 	return l.isTransferring
 }
 
-// tickTransfer ends a transfer to an unresponsive successor, for which Raft would refuse proposals until its timeout.
+// tickTransfer ends a transfer to an unresponsive or stopping successor, for which Raft would refuse proposals until its timeout.
 func (r *replica) tickTransfer() {
-	if successor := r.leadership.getPeer(r.raft.BasicStatus().LeadTransferee); successor != nil && !successor.isResponsive() {
+	if successor := r.leadership.getPeer(r.raft.BasicStatus().LeadTransferee); successor != nil && (!successor.isResponsive() || successor.isShuttingDown) {
 		r.raft.TransferLeader(r.id) // It cancels the transfer in progress.
 	}
 	r.leadership.isTransferring = r.raft.BasicStatus().LeadTransferee != raft.None
