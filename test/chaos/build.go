@@ -54,6 +54,7 @@ func (b *Builder) getExecutable(ctx context.Context, packagePath string, variant
 	}
 	arguments := []string{"build", "-o", executable}
 	switch variant {
+	case standardBuild, currentVersionBuild:
 	case syncFaultBuild:
 		arguments = append(arguments, "-tags", syncfault.BuildTag)
 	case nextVersionBuild:
