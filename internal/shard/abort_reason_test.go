@@ -17,6 +17,6 @@ func TestAbortReasonSurvivesLeaderChange(t *testing.T) {
 		h.leader.HandleCall(rpc.Call{Request: &wire.Request{Body: &wire.Request_Abort{Abort: abort}}})
 		h.replicate()
 		h.changeLeader()
-		require.Equal(t, first.String(), h.leader.getRecord(10).AbortReason.String())
+		require.Equal(t, first.String(), h.leader.state.GetRecord(10).AbortReason.String())
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/prefetch"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -23,38 +26,37 @@ func (s *Shard) ApplyInBackground(data []byte, now time.Duration) bool {
 }
 
 func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
-	s.appliedAt = now
 	if isLocal {
 		proposals := &s.leader.proposals
 		proposals.progress.recordEntry(len(data), now)
 		proposals.endMerging(proposals.entries[0])
-		s.applyProposal(proposals.entries[0])
+		s.applyProposal(proposals.entries[0], now)
 		if proposals.removeOldest(); len(s.leader.queue.deferred) > 0 {
 			s.leader.wake(&s.leader.queue.deferred)
 		}
 	} else {
-		s.applyEncoded(data)
+		s.applyEncoded(data, now)
 	}
-	s.locks.EndEntry()
+	s.state.EndEntry()
 }
 
-func (s *Shard) applyProposal(entry *proposal) {
+func (s *Shard) applyProposal(entry *proposal, now time.Duration) {
 	for index, command := range entry.commands {
-		if index%prefetchCommandCount == 0 {
-			commands := entry.commands[index:min(index+prefetchCommandCount, len(entry.commands))]
+		if index%state.PrefetchCommandCount == 0 {
+			commands := entry.commands[index:min(index+state.PrefetchCommandCount, len(entry.commands))]
 			prefetchOrigins(commands, entry.origins[index:])
-			s.prefetchCommands(commands)
+			s.state.PrefetchCommands(commands)
 		}
 		s.recordWriteLatency(command, &entry.origins[index])
-		s.applyCommand(command, &entry.origins[index])
+		s.applyCommand(command, &entry.origins[index], now)
 	}
 }
 
-func (s *Shard) applyEncoded(entry []byte) {
+func (s *Shard) applyEncoded(entry []byte, now time.Duration) {
 	for commands := range s.iterateCommands(entry) {
-		s.prefetchCommands(commands)
+		s.state.PrefetchCommands(commands)
 		for _, command := range commands {
-			s.applyOrSkipCommand(command)
+			s.applyCommand(command, nil, now)
 		}
 	}
 }
@@ -63,7 +65,7 @@ func (s *Shard) applyEncoded(entry []byte) {
 func (s *Shard) iterateCommands(entry []byte) iter.Seq[[]*wire.ShardCommand] {
 	return func(yield func([]*wire.ShardCommand) bool) {
 		for len(entry) > 0 {
-			commands, rest, err := s.commandBuffer.DecodeBatch(entry, prefetchCommandCount)
+			commands, rest, err := s.commandBuffer.DecodeBatch(entry, state.PrefetchCommandCount)
 			if err != nil {
 				panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
 			}
@@ -76,48 +78,79 @@ func (s *Shard) iterateCommands(entry []byte) iter.Seq[[]*wire.ShardCommand] {
 }
 
 // applyCommand executes command. origin is the request behind it on the leader that proposed it,
-// and nil on every other replica. It affects the reply only.
-func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request) {
+// and nil on every other replica. It affects no replicated state.
+func (s *Shard) applyCommand(command *wire.ShardCommand, origin *request, now time.Duration) {
 	s.counters.AppliedCommands++
+	var events commandEvents
+	if s.isSkippingAllowed && s.leader == nil {
+		events = s.state.ApplyOrSkip(command, now)
+	} else {
+		events = s.state.Apply(command, now)
+	}
+	switch {
+	case command.RegisteredRead != nil:
+		s.addRegisteredRead(command.RegisteredRead, origin)
+	case command.Watermarks != nil:
+		s.expireRegisteredReads()
+	case events.Decided.IsPrimary:
+		s.registeredReads.Remove(events.Decided.StartTS)
+	}
+	if s.leader != nil && events.IsDecided {
+		s.leader.observeDecision(events.Decided, events.Record.CommitTS)
+	}
+	if origin != nil {
+		s.leader.completeCommand(origin, command, &events)
+	}
+}
+
+// observeDecision updates the leader's state for an outcome that has just been stored. commitTS is 0 after an abort.
+func (l *leader) observeDecision(decided state.Decision[leaderTxnState], commitTS keyspace.Timestamp) {
+	if decided.IsPrimary {
+		l.counters.countOutcome(commitTS != 0)
+	}
+	l.cancelAdmission(decided.StartTS)
+	txn := decided.Unlocked
+	if txn == nil {
+		return
+	}
+	if commitTS != 0 {
+		l.observeTimestamp(commitTS)
+		l.recordCommitInQueue(&txn.Prewrite.PrewriteRequest, commitTS)
+	}
+	l.notifyDecision(txn, commitTS)
+	l.wakeWaiters(txn)
+}
+
+// completeCommand answers origin, for which this leader has proposed command.
+func (l *leader) completeCommand(origin *request, command *wire.ShardCommand, events *commandEvents) {
 	switch {
 	case command.Prewrite != nil:
-		result := s.applyPrewrite(command.Prewrite)
-		if command.OnePhaseCommitTs != 0 && result.created != nil {
-			result = s.applyOnePhase(result, command.OnePhaseCommitTs)
+		l.completePrewrite(*origin, events)
+		if command.OnePhaseCommitTs != 0 {
+			l.removeOldestIntent()
 		}
-		if origin != nil {
-			s.leader.completePrewrite(*origin, result)
-			if command.OnePhaseCommitTs != 0 {
-				s.leader.removeOldestIntent()
-			}
-		}
+	case command.Commit != nil, command.Abort != nil, command.Finalize != nil:
+		l.completeDecision(*origin, command, events.Record, events.Err)
 	case command.Watermarks != nil:
-		s.applyWatermarks(command.Watermarks)
-		if origin != nil {
-			origin.Reply(s.newFenceResponse())
-		}
-	case command.ClusterVersion != 0:
-		s.applyClusterVersion(command.ClusterVersion)
+		origin.Reply(l.newFenceResponse())
 	case command.Seal != nil:
-		s.appliedSeal = command.Seal
-		if origin != nil {
-			s.leader.completeSeal(*origin)
-		}
-	case command.SettledTxn != nil:
-		s.applySettledTxn(command.SettledTxn)
+		l.completeSeal(*origin)
 	case command.RegisteredRead != nil:
-		s.applyRegisteredRead(command.RegisteredRead, origin)
-	case command.IdleTimes != nil:
-		s.locks.SetIdleTimes(command.IdleTimes)
+		origin.Reply(&wire.Response{Body: &wire.Response_Read{Read: new(wire.ReadResponse)}})
 	case command.LeaseEnd != 0:
-		s.leaseEnd = max(s.leaseEnd, command.LeaseEnd)
-		if origin != nil {
-			s.leader.completeLease(command.LeaseEnd)
-		}
-	default:
-		record, err := s.applyDecision(command)
-		if origin != nil {
-			s.leader.completeDecision(*origin, command, record, err)
-		}
+		l.completeLease(command.LeaseEnd)
+	}
+}
+
+// prefetchOrigins loads what the leader has kept of commands since it proposed them.
+func prefetchOrigins(commands []*wire.ShardCommand, origins []request) {
+	for index, command := range commands {
+		prefetch.Object(command)
+		prefetch.Object(origins[index].Request)
+	}
+	for _, command := range commands {
+		prefetch.Object(command.Prewrite)
+		prefetch.Object(command.Commit)
+		prefetch.Object(command.Finalize)
 	}
 }

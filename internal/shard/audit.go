@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
-	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -66,36 +65,14 @@ func truncatePage(page *wire.UnsettledPage, pageSize int) {
 func (l *leader) handleGetRecords(r request, query *wire.GetRecordsRequest) {
 	response := new(wire.SettlementResponse)
 	for _, txn := range query.GetTxns() {
-		response.Records = append(response.Records, l.auditRecord(txn))
+		response.Records = append(response.Records, l.state.AuditRecord(txn))
 	}
 	replyToSettlement(r, response)
 }
 
-func (s *Shard) auditRecord(txn *wire.AuditedTxn) *wire.AuditedRecord {
-	horizon := s.watermarks.Horizon
-	if txn.GetPrimaryShard() == s.config.Group {
-		horizon = s.getOutcomeHorizon()
-	}
-	var record txnstate.Record
-	switch damage := engine.CatchDamage(func() { record = s.getRecord(txn.GetStartTs()) }); {
-	case damage != nil, s.skipped.startTSs[txn.GetStartTs()]:
-		return &wire.AuditedRecord{State: wire.RecordState_RECORD_UNAVAILABLE}
-	case record.State == wire.TxnState_NONE && txn.GetStartTs() < horizon:
-		return &wire.AuditedRecord{State: wire.RecordState_RECORD_COLLECTED}
-	case record.State == wire.TxnState_NONE:
-		return &wire.AuditedRecord{State: wire.RecordState_RECORD_MISSING}
-	case record.State == wire.TxnState_ABORTED, record.PrimaryHash != txn.GetPrimaryHash(), record.Digest != txn.GetDigest():
-		return &wire.AuditedRecord{State: wire.RecordState_RECORD_ABORTED}
-	case record.State == wire.TxnState_PREPARED:
-		return &wire.AuditedRecord{State: wire.RecordState_RECORD_PREPARED}
-	default:
-		return &wire.AuditedRecord{State: wire.RecordState_RECORD_COMMITTED, CommitTs: record.CommitTS}
-	}
-}
-
 // proposeSettledTxn proposes nothing if the record is decided already.
 func (l *leader) proposeSettledTxn(settled *wire.SettledTxn) {
-	switch l.auditRecord(settled.GetTxn()).State {
+	switch l.state.AuditRecord(settled.GetTxn()).State {
 	case wire.RecordState_RECORD_MISSING:
 		l.propose(&wire.ShardCommand{SettledTxn: settled}, newInternalRequest(new(wire.Request)))
 	case wire.RecordState_RECORD_PREPARED:
@@ -105,7 +82,7 @@ func (l *leader) proposeSettledTxn(settled *wire.SettledTxn) {
 
 func (l *leader) buildLockDecision(settled *wire.SettledTxn) *wire.ShardCommand {
 	switch id := l.locks.GetTxn(settled.Txn.StartTs).ID(); {
-	case !l.holdsKey(id.Primary):
+	case !l.state.HoldsKey(id.Primary):
 		finalize := &wire.FinalizeRequest{StartTs: id.StartTS, Primary: id.Primary, State: wire.TxnState_ABORTED, CommitTs: settled.CommitTs}
 		if settled.CommitTs != 0 {
 			finalize.State = wire.TxnState_COMMITTED
@@ -114,26 +91,6 @@ func (l *leader) buildLockDecision(settled *wire.SettledTxn) *wire.ShardCommand 
 	case settled.CommitTs != 0:
 		return &wire.ShardCommand{Commit: &wire.CommitRequest{StartTs: id.StartTS, Primary: id.Primary, CommitTs: settled.CommitTs}}
 	default:
-		return &wire.ShardCommand{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Reason: getAbortReason(settled)}}
+		return &wire.ShardCommand{Abort: &wire.AbortRequest{StartTs: id.StartTS, Primary: id.Primary, Reason: state.GetAbortReason(settled)}}
 	}
-}
-
-func getAbortReason(settled *wire.SettledTxn) *wire.AbortReason {
-	if !settled.IsOutcomeUnknown {
-		return nil
-	}
-	return &wire.AbortReason{IsOutcomeUnknown: true}
-}
-
-// applySettledTxn stores the outcome of a transaction that has no record. It may be the primary record, and is kept as long.
-func (s *Shard) applySettledTxn(settled *wire.SettledTxn) {
-	txn := settled.GetTxn()
-	if s.getRecord(txn.GetStartTs()).State != wire.TxnState_NONE {
-		return
-	}
-	abortReason, _ := getAbortReason(settled).MarshalVT() // The generated encoder never fails.
-	s.store.PutOutcome(mvcc.Outcome{
-		StartTS: txn.GetStartTs(), CommitTS: settled.CommitTs, Committed: settled.CommitTs != 0, IsPrimary: true,
-		PrimaryHash: txn.GetPrimaryHash(), Digest: txn.GetDigest(), Participants: txn.GetParticipants(), AbortReason: abortReason,
-	})
 }

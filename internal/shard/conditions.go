@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -30,9 +31,9 @@ func (l *leader) evaluateConditions(r request, prewrite *wire.PrewriteRequest) b
 		switch mismatch := l.describeMismatch(keys[index], condition); {
 		case mismatch == "":
 			continue
-		case !mutation.Blind && l.isWrittenAfter(keys[index], getReadTS(prewrite, mutation)):
+		case !mutation.Blind && l.isWrittenAfter(keys[index], state.GetReadTS(prewrite, mutation)):
 			// The expected value may come from the snapshot, so a rerun may succeed.
-			l.refuse(r, newConflictError(prewrite.StartTs, keys[index], "was written after the transaction started"))
+			l.refuse(r, state.NewConflictError(prewrite.StartTs, keys[index], "was written after the transaction started"))
 		default:
 			l.failCondition(r, prewrite.StartTs, keys[index], mismatch)
 		}

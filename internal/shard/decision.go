@@ -1,50 +1,26 @@
 package shard
 
 import (
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file serves the three commands that can decide a record: Commit, Abort and Finalize.
 
-func getDecisionID(command *wire.ShardCommand) txnstate.ID {
-	switch {
-	case command.Commit != nil:
-		return txnstate.ID{StartTS: command.Commit.StartTs, Primary: command.Commit.Primary}
-	case command.Abort != nil:
-		return txnstate.ID{StartTS: command.Abort.StartTs, Primary: command.Abort.Primary}
-	case command.SettledTxn != nil:
-		return txnstate.ID{StartTS: command.SettledTxn.Txn.GetStartTs()}
-	default:
-		return txnstate.ID{StartTS: command.Finalize.StartTs, Primary: command.Finalize.Primary}
-	}
-}
-
-// evaluateDecision returns the record after command, without storing it.
-func (s *Shard) evaluateDecision(command *wire.ShardCommand, record txnstate.Record) (txnstate.Record, *wire.Error) {
-	switch horizon := s.getHorizon(getDecisionID(command)); {
-	case command.Commit != nil:
-		return txnstate.DecideCommit(command.Commit, record, horizon)
-	case command.Abort != nil:
-		return txnstate.DecideAbort(command.Abort, record, horizon)
-	default:
-		return txnstate.DecideFinalize(command.Finalize, record, horizon, s.holdsKey(command.Finalize.Primary))
-	}
-}
-
 // handleDecision answers from a decided record, which no later leader can contradict, and
 // otherwise through the log. A request that finds another in flight waits for that one's result, so
 // any number of resolvers cost one command.
 func (l *leader) handleDecision(r request, command *wire.ShardCommand) {
-	startTS := getDecisionID(command).StartTS
+	startTS := state.GetDecisionID(command).StartTS
 	if txn := l.locks.GetTxn(startTS); txn != nil {
 		l.decidePrepared(r, command, txn)
-	} else if before := l.getRecord(startTS); before.IsDecided() {
-		record, err := l.evaluateDecision(command, before)
+	} else if before := l.state.GetRecord(startTS); before.IsDecided() {
+		record, err := l.state.EvaluateDecision(command, before)
 		l.replyToDecision(r, command, record, err)
 	} else if followers, isDeciding := l.deciding[startTS]; isDeciding {
 		l.deciding[startTS] = append(followers, r)
-	} else if id := getDecisionID(command); command.Commit != nil && l.getHorizon(id) <= startTS && startTS < l.seal.MinStartTs {
+	} else if id := state.GetDecisionID(command); command.Commit != nil && l.state.GetHorizon(id) <= startTS && startTS < l.seal.MinStartTs {
 		// A recovery has lost every lock of id, and no prewrite can take one again.
 		l.dispatch(newAbortRequest(id))
 		l.dispatch(r)
@@ -59,7 +35,7 @@ func newAbortRequest(id txnstate.ID) request {
 }
 
 func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *preparedTxn) {
-	switch _, err := l.evaluateDecision(command, txn.Record); {
+	switch _, err := l.state.EvaluateDecision(command, txn.Record); {
 	case err != nil:
 		// The request names another primary, or finalizes the primary record.
 		l.proposeDecision(command, r)
@@ -97,22 +73,12 @@ func (l *leader) requestProposalFor(r request) {
 	}
 }
 
-func (s *Shard) applyDecision(command *wire.ShardCommand) (txnstate.Record, *wire.Error) {
-	id := getDecisionID(command)
-	before := s.getRecord(id.StartTS)
-	record, err := s.evaluateDecision(command, before)
-	if record.State != before.State {
-		s.storeDecision(id, record)
-	}
-	return record, err
-}
-
 func (l *leader) completeDecision(r request, command *wire.ShardCommand, record txnstate.Record, err *wire.Error) {
 	l.replyToDecision(r, command, record, err)
 	if len(l.deciding) == 0 {
 		return
 	}
-	startTS := getDecisionID(command).StartTS
+	startTS := state.GetDecisionID(command).StartTS
 	followers := l.deciding[startTS]
 	delete(l.deciding, startTS)
 	for _, follower := range followers {
@@ -123,7 +89,7 @@ func (l *leader) completeDecision(r request, command *wire.ShardCommand, record 
 func (l *leader) replyToDecision(r request, command *wire.ShardCommand, record txnstate.Record, err *wire.Error) {
 	switch finalize := r.Request.GetFinalize(); {
 	case err.GetCode() != wire.ErrorCode_INVARIANT_VIOLATION:
-	case finalize != nil && finalize.StartTs < max(l.seal.MinStartTs, l.watermarks.LegacyRecoveryFence) && !l.holdsKey(finalize.Primary):
+	case finalize != nil && finalize.StartTs < max(l.seal.MinStartTs, l.state.Watermarks().LegacyRecoveryFence) && !l.state.HoldsKey(finalize.Primary):
 		err = nil // A recovery has lost the locks or the decision, so no cleanup is pending.
 	default:
 		l.counters.InvariantViolations++
@@ -134,7 +100,7 @@ func (l *leader) replyToDecision(r request, command *wire.ShardCommand, record t
 	}
 	switch err.GetCode() {
 	case wire.ErrorCode_ERROR_CODE_UNSPECIFIED, wire.ErrorCode_TXN_COMMITTED, wire.ErrorCode_TXN_ABORTED:
-		response := l.buildRecordResponse(getDecisionID(command), record, err)
+		response := l.buildRecordResponse(state.GetDecisionID(command), record, err)
 		if response.Error == nil && r.Request.GetCommit() != nil {
 			response.GetStatus().Participants = nil
 		}

@@ -18,7 +18,7 @@ func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err
 		return &wire.Response{Error: rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "a recovery has lost the outcome of txn %v, which other shards may have committed", id)}
 	}
 	response := l.responses.buildStatus(record, err)
-	if record.IsDecided() && l.holdsKey(id.Primary) {
+	if record.IsDecided() && l.state.HoldsKey(id.Primary) {
 		decision := proof.NewDecision(id.StartTS, record.PrimaryHash, record.CommitTS, record.Participants)
 		response.GetStatus().DecisionProof = l.config.Signer.SignDecision(decision)
 	}
@@ -32,11 +32,11 @@ func describeFinalize(finalize *wire.FinalizeRequest, participants []keyspace.Gr
 // checkAndDispatchFinalize dispatches r at once if finalize needs no confirmation, and otherwise once the primary has confirmed it.
 func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequest) {
 	id := txnstate.ID{StartTS: finalize.StartTs, Primary: finalize.Primary}
-	switch record := l.getRecord(id.StartTS); {
+	switch record := l.state.GetRecord(id.StartTS); {
 	// The participants of a record include this shard, so the primary has checked these locks before a commit.
 	case l.config.Signer.VerifyDecision(describeFinalize(finalize, record.Participants), finalize.DecisionProof):
 		l.dispatch(r)
-	case l.holdsKey(id.Primary), record.IsDecided(), record.State == wire.TxnState_NONE && id.StartTS < l.getHorizon(id): // finalize can change nothing.
+	case l.state.HoldsKey(id.Primary), record.IsDecided(), record.State == wire.TxnState_NONE && id.StartTS < l.state.GetHorizon(id): // finalize can change nothing.
 		l.dispatch(r)
 	case l.waiterCount >= maxWaiterCount:
 		l.refuseAsOverloaded(r, "waiting requests")

@@ -478,5 +478,5 @@ func describeState(s *Shard) string {
 		startTimestamps = append(startTimestamps, txn.Prewrite.StartTs)
 	}
 	slices.Sort(startTimestamps)
-	return fmt.Sprint(sum, startTimestamps, s.leaseEnd, s.getRecordFloor())
+	return fmt.Sprint(sum, startTimestamps, s.state.LeaseEnd(), s.state.GetRecordFloor())
 }

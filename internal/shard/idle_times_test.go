@@ -28,7 +28,7 @@ func TestLockExpiresDespiteRepeatedLeaderChanges(t *testing.T) {
 			h.runScriptLine("change-leader")
 		}
 		require.GreaterOrEqual(t, h.loop.Now(), time.Minute, "the lock expired early with terms of %v", termDuration)
-		require.Equal(t, wire.TxnState_ABORTED, h.leader.getRecord(10).State)
+		require.Equal(t, wire.TxnState_ABORTED, h.leader.state.GetRecord(10).State)
 	}
 }
 
@@ -42,7 +42,7 @@ func TestHeartbeatRestartsTheTTLForLaterLeaders(t *testing.T) {
 		h.runScriptLine("heartbeat txn=10")
 		h.runScriptLine("change-leader")
 	}
-	require.Equal(t, wire.TxnState_PREPARED, h.leader.getRecord(10).State)
+	require.Equal(t, wire.TxnState_PREPARED, h.leader.state.GetRecord(10).State)
 }
 
 func TestNewLeaderWaitsForTheHeartbeatOfAnAlmostExpiredLock(t *testing.T) {
@@ -51,7 +51,7 @@ func TestNewLeaderWaitsForTheHeartbeatOfAnAlmostExpiredLock(t *testing.T) {
 	h.runFor(4100 * time.Millisecond)
 	h.runScriptLine("change-leader")
 	h.runFor(1900 * time.Millisecond)
-	require.Equal(t, wire.TxnState_PREPARED, h.leader.getRecord(10).State)
+	require.Equal(t, wire.TxnState_PREPARED, h.leader.state.GetRecord(10).State)
 	h.runFor(200 * time.Millisecond)
-	require.Equal(t, wire.TxnState_ABORTED, h.leader.getRecord(10).State)
+	require.Equal(t, wire.TxnState_ABORTED, h.leader.state.GetRecord(10).State)
 }

@@ -74,9 +74,9 @@ func (s *Shard) StartLeading() {
 	}
 	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no
 	// commit that this leader takes part in.
-	l.lease.limit = s.leaseEnd
+	l.lease.limit = s.state.LeaseEnd()
 	l.loadSeal()
-	l.syncOracle(s.leaseEnd)
+	l.syncOracle(s.state.LeaseEnd())
 }
 
 // StopLeading implements multiraft.StateMachine. It fails every unanswered request.

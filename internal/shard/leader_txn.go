@@ -5,12 +5,14 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/shard/locktable"
+	"github.com/primakv/primakv/internal/shard/state"
 )
 
 type (
-	preparedTxn = locktable.Txn[leaderTxnState]
-	lock        = locktable.Lock[leaderTxnState]
-	lockTable   = locktable.Table[leaderTxnState]
+	preparedTxn   = locktable.Txn[leaderTxnState]
+	lock          = locktable.Lock[leaderTxnState]
+	lockTable     = locktable.Table[leaderTxnState]
+	commandEvents = state.Events[leaderTxnState]
 )
 
 // leaderTxnState is what the leader knows of a prepared transaction beyond the replicated record.

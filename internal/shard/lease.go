@@ -58,7 +58,7 @@ func (l *leader) tryStartRead(r request, startTS, ts keyspace.Timestamp) bool {
 		r.Fail(err)
 		return false
 	}
-	if safePoint := l.watermarks.SafePoint; startTS < safePoint {
+	if safePoint := l.state.Watermarks().SafePoint; startTS < safePoint {
 		r.Fail(rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "txn %d is below safe point %d of shard %d", startTS, safePoint, l.config.Group))
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -12,15 +13,15 @@ import (
 
 // migrateLegacyFence converts the fence of a shard that has had such an election, and settles its primary locks.
 func (l *leader) migrateLegacyFence() {
-	fence := l.watermarks.LegacyRecoveryFence
-	if fence == 0 || l.watermarks.AnnouncedEpoch == 0 || l.isClosed() {
+	fence := l.state.Watermarks().LegacyRecoveryFence
+	if fence == 0 || l.state.Watermarks().AnnouncedEpoch == 0 || l.isClosed() {
 		return
 	}
 	if l.seal.MinStartTs == 0 {
 		l.proposeSeal(&wire.SealState{MinStartTs: fence, LostOutcomeHorizon: fence}, newInternalRequest(new(wire.Request)))
 	}
 	for _, txn := range l.locks.Txns() {
-		if id := txn.ID(); id.StartTS < fence && l.holdsKey(id.Primary) {
+		if id := txn.ID(); id.StartTS < fence && l.state.HoldsKey(id.Primary) {
 			txn.Leader.isDeciding = true // Neither a request nor the TTL may decide it meanwhile.
 			l.searchLegacyCommit(txn, l.listOtherShards(txn.Prewrite.Participants), false)
 		}
@@ -58,6 +59,6 @@ func (l *leader) searchLegacyCommit(txn *preparedTxn, shards []keyspace.GroupID,
 // canCommitLock is false if a repeated prewrite has replaced the lost lock of txn after a write at or above commitTS.
 func (l *leader) canCommitLock(txn *preparedTxn, commitTS keyspace.Timestamp) bool {
 	return !slices.ContainsFunc(txn.Prewrite.Mutations, func(mutation *wire.Mutation) bool {
-		return mutation.Blind && !isAdd(mutation) && l.store.ChangedSince(mutation.Key, commitTS-1)
+		return mutation.Blind && !locktable.IsAdd(mutation) && l.store.ChangedSince(mutation.Key, commitTS-1)
 	})
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"iter"
 
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (l *leader) handleListLocks(r request, list *wire.ListLocksRequest) {
 func (l *leader) iterateListedLocks(list *wire.ListLocksRequest) iter.Seq[*lock] {
 	return func(yield func(*lock) bool) {
 		for _, key := range list.Keys {
-			if held := l.locks.GetLocks(key); held != nil && !isAdd(held.Mutation) && !yield(held) {
+			if held := l.locks.GetLocks(key); held != nil && !locktable.IsAdd(held.Mutation) && !yield(held) {
 				return
 			}
 		}

@@ -53,7 +53,7 @@ func newSlowDiskHarness(t *testing.T, delay time.Duration, populate func(*Shard)
 	populate(h.follower)
 	h.changeLeader()
 	h.leader.config.Loop = loop
-	h.oracleCalls[0](h.leader.leaseEnd+1, nil)
+	h.oracleCalls[0](h.leader.state.LeaseEnd()+1, nil)
 	h.replicate()
 	h.output, loop.readCount, loop.loopReadCount = nil, 0, 0
 	return h, loop
@@ -108,7 +108,7 @@ func TestScanWaitsForALockAmongTheKeysThatItSkips(t *testing.T) {
 	h.replicate()
 	held := h.leader.locks.GetLocks(key)
 	require.NotNil(t, held, "%q", h.output)
-	scan := &wire.ScanRequest{Ts: h.leader.leaseEnd - 1, Range: &wire.KeyRange{Start: []byte(localTag + "b")}, Limit: 1}
+	scan := &wire.ScanRequest{Ts: h.leader.state.LeaseEnd() - 1, Range: &wire.KeyRange{Start: []byte(localTag + "b")}, Limit: 1}
 	h.sendLabelled("scan", &wire.Request{Body: &wire.Request_Scan{Scan: scan}})
 	require.Equal(t, []string{"scan: error BLOCKED"}, h.waitForResponses(1))
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/shard/locktable"
-	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -31,21 +30,6 @@ func (l *leader) planOnePhase(command *wire.ShardCommand) {
 		l.observeTimestamp(commitTS)
 		l.intents.commands = append(l.intents.commands, command)
 	}
-}
-
-// applyOnePhase commits the transaction that result created. It leaves it prepared if one of its
-// adds or blind writes would precede a version that was applied after the leader chose commitTS.
-func (s *Shard) applyOnePhase(result prewriteResult, commitTS keyspace.Timestamp) prewriteResult {
-	prewrite := &result.created.Prewrite
-	for _, mutation := range prewrite.Mutations {
-		if (mutation.Blind || mutation.Operation == wire.Operation_ADD) && s.store.ChangedSince(mutation.Key, commitTS-1) {
-			return result
-		}
-	}
-	commit := &wire.CommitRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, CommitTs: commitTS}
-	record, err := txnstate.DecideCommit(commit, result.record, s.watermarks.Horizon)
-	s.storeDecision(result.created.ID(), record)
-	return prewriteResult{record: record, err: err}
 }
 
 func (l *leader) removeOldestIntent() {

@@ -10,6 +10,7 @@ import (
 	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -161,11 +162,9 @@ func (l *leader) startPreload(r request, keys [][]byte, ts keyspace.Timestamp) b
 func (l *leader) startPrewritePreload(r request, prewrite *wire.PrewriteRequest) bool {
 	keys := appendConditionKeys(make([][]byte, 0, 4), prewrite)
 	for _, mutation := range prewrite.Mutations {
-		if isAdd(mutation) {
+		if locktable.IsAdd(mutation) {
 			keys = append(keys, mutation.Key)
 		}
 	}
 	return l.startPreload(r, keys, math.MaxUint64)
 }
-
-func isAdd(mutation *wire.Mutation) bool { return mutation.Operation == wire.Operation_ADD }

@@ -17,7 +17,7 @@ func newColdHarness(t *testing.T) *harness {
 	h.follower.store.Put([]byte(localTag+"b"), []byte("2"), 2)
 	h.follower.store.SetSafePoint(2) // Lets the checkpoint write them back.
 	h.changeLeader()
-	h.oracleCalls[0](h.leader.leaseEnd+1, nil)
+	h.oracleCalls[0](h.leader.state.LeaseEnd()+1, nil)
 	h.replicate()
 	h.output = nil
 	return h

@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"math"
-
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
-	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -13,13 +11,6 @@ import (
 // maxPreparedTxnCount is the number of prepared transactions from which a leader refuses prewrites. It never
 // refuses a Commit, an Abort or a Finalize, which free resources.
 const maxPreparedTxnCount = 64 << 10
-
-type prewriteResult struct {
-	record   txnstate.Record
-	err      *wire.Error
-	created  *preparedTxn // The record, if this prewrite created it.
-	isLocked bool         // Another transaction's lock prevented the prewrite; nothing changed.
-}
 
 // handlePrewrite proposes prewrite once no applied lock is in its way. Apply decides.
 func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
@@ -30,13 +21,13 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 		l.waitForLease(r)
 		return
 	}
-	record := l.getRecord(prewrite.StartTs)
-	_, err := l.decidePrewrite(prewrite, record)
+	record := l.state.GetRecord(prewrite.StartTs)
+	_, err := l.state.EvaluatePrewrite(prewrite, record)
 	if err == nil && !record.IsDecided() {
 		err = l.checkRegisteredReads(prewrite)
 	}
 	if err != nil || record.State != wire.TxnState_NONE {
-		l.completePrewrite(r, prewriteResult{record: record, err: err})
+		l.completePrewrite(r, &commandEvents{Record: record, Err: err})
 		return
 	}
 	if err := l.checkStartTS(prewrite.StartTs); err != nil {
@@ -51,8 +42,8 @@ func (l *leader) handlePrewrite(r request, prewrite *wire.PrewriteRequest) {
 	}
 	for _, mutation := range prewrite.Mutations {
 		for held := l.locks.GetLocks(mutation.Key); held != nil && held.Excludes(mutation); held = held.Next() {
-			if prewrite.FailFast && l.isConflictLikely(getReadTS(prewrite, mutation), mutation, held.Txn) {
-				l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "is locked by a transaction that can commit only after this one started"))
+			if prewrite.FailFast && l.isConflictLikely(state.GetReadTS(prewrite, mutation), mutation, held.Txn) {
+				l.refuse(r, state.NewConflictError(prewrite.StartTs, mutation.Key, "is locked by a transaction that can commit only after this one started"))
 				return
 			}
 			if held.Txn.Release() == nil {
@@ -96,67 +87,31 @@ func (l *leader) getMinCommitTS(prewrite *wire.PrewriteRequest) keyspace.Timesta
 	return max(l.lease.maxTS, prewrite.StartTs) + 1
 }
 
-func (s *Shard) applyPrewrite(prewrite *wire.PrewriteRequest) prewriteResult {
-	before := s.getRecord(prewrite.StartTs)
-	record, err := s.decidePrewrite(prewrite, before)
-	if err != nil || before.State != wire.TxnState_NONE {
-		return prewriteResult{record: record, err: err}
-	}
-	for index, mutation := range prewrite.Mutations {
-		s.prefetchMutations(prewrite.Mutations, index)
-		if held := s.locks.GetLocks(mutation.Key); held != nil && held.Excludes(mutation) {
-			return prewriteResult{isLocked: true}
-		}
-		if err := s.checkVersions(prewrite, mutation); err != nil {
-			return prewriteResult{err: err}
-		}
-	}
-	s.recordApplicationWrite(prewrite)
-	return prewriteResult{record: record, created: s.locks.Add(prewrite, record, s.appliedAt)}
-}
-
-// checkVersions returns an error if the committed versions of its key rule out mutation.
-func (s *Shard) checkVersions(prewrite *wire.PrewriteRequest, mutation *wire.Mutation) *wire.Error {
-	if mutation.Operation != wire.Operation_ADD {
-		if !mutation.Blind && s.mayHaveChangedSince(mutation.Key, getReadTS(prewrite, mutation)) {
-			return newConflictError(prewrite.StartTs, mutation.Key, "was written after the transaction started")
-		}
-		return nil
-	}
-	if latest := s.store.Get(mutation.Key, math.MaxUint64); latest.Found && len(latest.Value) != keyspace.CounterSize {
-		err := rpc.Errorf(wire.ErrorCode_NOT_INTEGER, "cannot add to key %q: its value has %d bytes, expected %d",
-			mutation.Key, len(latest.Value), keyspace.CounterSize)
-		err.Key = mutation.Key
-		return err
-	}
-	return nil
-}
-
-func (l *leader) completePrewrite(r request, result prewriteResult) {
+func (l *leader) completePrewrite(r request, events *commandEvents) {
 	switch {
-	case result.isLocked:
+	case events.IsLocked:
 		// The lock was applied after this prewrite was proposed.
 		l.dispatch(r)
 		return
-	case result.err != nil:
-		l.refuse(r, result.err)
+	case events.Err != nil:
+		l.refuse(r, events.Err)
 		return
 	}
 	prewrite := r.Request.GetPrewrite()
 	minCommitTS := l.getMinCommitTS(prewrite)
-	if result.created != nil {
-		l.trackTxn(result.created, minCommitTS)
+	if events.Prepared != nil {
+		l.trackTxn(events.Prepared, minCommitTS)
 		for _, mutation := range prewrite.Mutations {
 			delete(l.reservations.owners, keyspace.AliasKey(mutation.Key)) // The lock replaces the reservation.
 		}
 	}
-	response := l.buildRecordResponse(txnstate.ID{StartTS: prewrite.StartTs, Primary: prewrite.Primary}, result.record, nil)
+	response := l.buildRecordResponse(txnstate.ID{StartTS: prewrite.StartTs, Primary: prewrite.Primary}, events.Record, nil)
 	status := response.GetStatus()
 	status.Participants, status.MinCommitTs = nil, minCommitTS
-	if result.record.State == wire.TxnState_PREPARED {
+	if events.Record.State == wire.TxnState_PREPARED {
 		status.PrewriteCode = proof.SignPrewrite(l.locks.GetTxn(prewrite.StartTs).Prewrite.ProofSecret, minCommitTS).Code
 	}
-	if result.record.State == wire.TxnState_PREPARED && l.lease.maxTS > prewrite.StartTs {
+	if events.Record.State == wire.TxnState_PREPARED && l.lease.maxTS > prewrite.StartTs {
 		// The sender's own proof may not cover the commit timestamp.
 		response.TimestampProof = l.config.Signer.AppendTimestampProof(l.responses.proofBuffer[:0], l.lease.maxTS)
 	}

@@ -12,7 +12,7 @@ import (
 // handleQuery serves GetStatus, InspectLock and ListLocks. They have no timestamp for the read
 // lease to cover, so the leader confirms its leadership first, unless the answer is terminal.
 func (l *leader) handleQuery(r request) {
-	if id, ok := getQueryID(r.Request); ok && l.getRecord(id.StartTS).IsDecided() {
+	if id, ok := getQueryID(r.Request); ok && l.state.GetRecord(id.StartTS).IsDecided() {
 		l.answerQuery(r)
 		return
 	}
@@ -57,7 +57,7 @@ func (l *leader) answerQuery(r request) {
 		r.Reply(&wire.Response{Body: &wire.Response_Locks{Locks: l.listLocks(r.Request.GetListLocks())}})
 		return
 	}
-	record, horizon := l.getRecord(id.StartTS), l.getHorizon(id)
+	record, horizon := l.state.GetRecord(id.StartTS), l.state.GetHorizon(id)
 	if r.Request.GetInspectLock() != nil {
 		horizon = 0 // A prepared record is never collected, so a missing one proves that there is no lock.
 	}

@@ -18,16 +18,14 @@ func (l *leader) handleRegistryRead(r request, read *wire.ReadRequest) {
 	r.Reply(&wire.Response{Body: &wire.Response_Read{Read: &wire.ReadResponse{RegisteredTokens: l.registeredReads.ListContents(read.Ts)}}})
 }
 
-// applyRegisteredRead gives every replica the hash of a token, so that any later leader can accept a commit that has
+// addRegisteredRead gives every replica the hash of a token, so that any later leader can accept a commit that has
 // all of its tokens. Only the proposer has the content, with which it can also complete a commit that omits one.
-func (s *Shard) applyRegisteredRead(read *wire.RegisteredRead, origin *request) {
-	s.maxRegisteredTS = max(s.maxRegisteredTS, read.StartTs)
-	if origin == nil {
-		s.registeredReads.Add(read.StartTs, readregistry.Token{Hash: read.TokenHash})
-		return
+func (s *Shard) addRegisteredRead(read *wire.RegisteredRead, origin *request) {
+	token := readregistry.Token{Hash: read.TokenHash}
+	if origin != nil {
+		token.Content = origin.Request.GetRead().RegisteredToken.Content
 	}
-	s.registeredReads.Add(read.StartTs, readregistry.Token{Hash: read.TokenHash, Content: origin.Request.GetRead().RegisteredToken.Content})
-	origin.Reply(&wire.Response{Body: &wire.Response_Read{Read: new(wire.ReadResponse)}})
+	s.registeredReads.Add(read.StartTs, token)
 }
 
 // checkRegisteredReads refuses prewrite, whose transaction is undecided, unless its sender validates every registered read.
@@ -47,5 +45,11 @@ func (l *leader) checkRegisteredReads(prewrite *wire.PrewriteRequest) *wire.Erro
 	default: // The sender then asks for the abort, and reports the primary's answer.
 		return rpc.Errorf(wire.ErrorCode_TXN_ABORTED, "the leader cannot confirm that txn %d has sent all of its read tokens: "+
 			"one is missing, or the leader has restarted or had no memory for them", prewrite.StartTs)
+	}
+}
+
+func (s *Shard) expireRegisteredReads() {
+	if safePoint := s.state.Watermarks().SafePoint; safePoint > 0 {
+		s.registeredReads.ExpireThrough(safePoint - 1)
 	}
 }

@@ -28,7 +28,7 @@ func (h *harness) prewriteWithReads(startTS keyspace.Timestamp, hashes ...uint64
 func (h *harness) electLeader() keyspace.Timestamp {
 	h.oracleCalls = nil
 	h.changeLeader()
-	ts := h.leader.leaseEnd + 1
+	ts := h.leader.state.LeaseEnd() + 1
 	h.oracleCalls[0](ts, nil)
 	h.replicate()
 	return ts
@@ -54,7 +54,7 @@ func TestLeaderThatStartsFromACheckpointTrustsOnlyLaterRegistrations(t *testing.
 	h.registerRead(10, 1)
 	h.isPaused = true // A deposed leader can apply no further entry.
 	require.Nil(t, h.registerRead(20, 1))
-	require.Nil(t, h.registerRead(h.leader.leaseEnd+1, 1))
+	require.Nil(t, h.registerRead(h.leader.state.LeaseEnd()+1, 1))
 
 	laterTS := h.electLeader()
 	require.Nil(t, h.registerRead(10, 2).Error)
@@ -72,7 +72,7 @@ func TestRunningFollowerTakesOverRegisteredReads(t *testing.T) {
 	h.leader.StopLeading()
 	h.leader, h.follower, h.oracleCalls = h.follower, h.leader, nil
 	h.leader.StartLeading()
-	h.oracleCalls[0](h.leader.leaseEnd+1, nil)
+	h.oracleCalls[0](h.leader.state.LeaseEnd()+1, nil)
 	h.replicate()
 	require.Equal(t, wire.ErrorCode_TXN_ABORTED, h.prewriteWithReads(10, 2))
 	require.Equal(t, wire.ErrorCode_TXN_ABORTED, h.prewriteWithReads(10))

@@ -58,10 +58,7 @@ type Report struct {
 func (s *Shard) Report() Report {
 	s.backgroundMutex.Lock()
 	defer s.backgroundMutex.Unlock()
-	report := Report{RecordFloor: s.getRecordFloor(), LockCount: s.locks.LockCount(), Counters: s.counters, WriteLatency: s.writeLatency.encode()}
-	if s.HasSkipped() {
-		report.RecordFloor = s.skipped.recordFloor
-	}
+	report := Report{RecordFloor: s.state.GetRecordFloor(), LockCount: s.locks.LockCount(), Counters: s.counters, WriteLatency: s.writeLatency.encode()}
 	for _, txn := range s.locks.Txns() {
 		report.OldestLockAge = max(report.OldestLockAge, s.config.Loop.Now()-txn.CreatedAt)
 	}

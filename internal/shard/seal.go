@@ -16,13 +16,13 @@ type leaderSeal struct {
 }
 
 func (l *leader) loadSeal() {
-	l.seal = leaderSeal{l.appliedSeal, keyspace.GetGeneration(l.config.Replica.GetTerm().Term)}
+	l.seal = leaderSeal{l.state.Seal(), keyspace.GetGeneration(l.config.Replica.GetTerm().Term)}
 	l.migrateLegacyFence()
 }
 
 // isClosed reports whether the shard has yet to be reopened in the generation of its term.
 func (l *leader) isClosed() bool {
-	return l.seal.IsSealed || l.appliedSeal.IsSealed || l.seal.termGeneration > max(l.seal.Generation, l.watermarks.AnnouncedEpoch)
+	return l.seal.IsSealed || l.state.Seal().IsSealed || l.seal.termGeneration > max(l.seal.Generation, l.state.Watermarks().AnnouncedEpoch)
 }
 
 func isServedWhileClosed(received *wire.Request) bool {
@@ -109,11 +109,11 @@ func (l *leader) completeSeal(r request) {
 		return
 	}
 	replyToSettlement(r, &wire.SettlementResponse{Sealed: &wire.SealedShard{
-		CompleteThroughTs: l.appliedSeal.CompleteThroughTs,
-		RecordFloor:       l.locks.GetOldestStartTS(max(l.watermarks.SafePoint, l.appliedSeal.MinStartTs)),
-		IsStale:           l.appliedSeal.IsStale,
-		Horizon:           l.watermarks.Horizon,
-		LostAfterTs:       l.locks.GetOldestStartTS(l.appliedSeal.CompleteThroughTs),
+		CompleteThroughTs: l.state.Seal().CompleteThroughTs,
+		RecordFloor:       l.locks.GetOldestStartTS(max(l.state.Watermarks().SafePoint, l.state.Seal().MinStartTs)),
+		IsStale:           l.state.Seal().IsStale,
+		Horizon:           l.state.Watermarks().Horizon,
+		LostAfterTs:       l.locks.GetOldestStartTS(l.state.Seal().CompleteThroughTs),
 	}})
 }
 

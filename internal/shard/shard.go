@@ -1,7 +1,7 @@
 // Package shard is the state machine of one shard replica: transaction records, locks and versions,
 // and on the leader the read lease, lock waits, resolution and the wait queue.
 //
-// Replicated state changes only in Apply, from the entry and replicated state alone. Everything in
+// Package state holds what is replicated, and the leader reacts to its events. Everything in
 // the leader type is advisory or tied to one term, and is discarded when the term ends. A request
 // that must wait is parked and later dispatched again from the start, so no handler has a
 // continuation. The package performs no I/O of its own and runs on one event loop, except
@@ -10,11 +10,8 @@ package shard
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/decode"
@@ -26,8 +23,8 @@ import (
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
-	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/readregistry"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -52,34 +49,26 @@ type Config struct {
 type Shard struct {
 	config Config
 
-	// Replicated state.
-	store       *mvcc.Store
-	locks       *lockTable
-	leaseEnd    keyspace.Timestamp // The highest end of any term's read lease.
-	watermarks  *wire.Watermarks
-	lateAborts  lateAborts
-	appliedSeal *wire.SealState // Immutable.
-	// clusterVersion is wire.ShardState.ClusterVersion.
-	clusterVersion  atomic.Uint32
-	maxRegisteredTS keyspace.Timestamp
+	state *state.State[leaderTxnState]
+	store *mvcc.Store // state.Store().
+	locks *lockTable  // state.Locks().
 
 	// backgroundMutex orders ApplyInBackground and the methods that the node may call at any time.
 	backgroundMutex sync.Mutex
-	appliedAt       time.Duration // The loop's time for the entry that is being applied.
 
-	skipped         skippedCommands
-	registeredReads *readregistry.Registry
-	admissions      admissionTable
+	isSkippingAllowed bool
+	registeredReads   *readregistry.Registry
+	admissions        admissionTable
 
 	leader        *leader // nil unless the replica leads.
 	counters      Counters
-	prefetcher    prefetcher
 	commandBuffer decode.CommandBuffer
 	writeLatency  latencyHistogram
 }
 
 var (
 	_ multiraft.BackgroundApplier = (*Shard)(nil)
+	_ multiraft.PartialApplier    = (*Shard)(nil)
 	_ multiraft.ValueLoader       = (*Shard)(nil)
 )
 
@@ -88,18 +77,14 @@ func Open(config Config) *Shard {
 	config.Throttle = cmp.Or(config.Throttle, loadcontrol.NewThrottle(config.Loop))
 	config.Budgets = cmp.Or(config.Budgets, NewBudgets(DefaultMemoryLimit))
 	config.Versions = cmp.Or(config.Versions, clusterversion.Supported)
-	store, encodedState := mvcc.Open(config.Space, config.Budget)
-	state := new(wire.ShardState)
-	if err := wire.DecodeKnown(state, encodedState); err != nil {
-		panic(fmt.Errorf("shard %d: decode checkpoint: %w", config.Group, err))
-	}
-	s := &Shard{config: config, store: store, appliedAt: config.Loop.Now(), leaseEnd: state.LeaseEnd, watermarks: new(wire.Watermarks)}
-	s.applyClusterVersion(state.ClusterVersion)
-	s.maxRegisteredTS, s.registeredReads = state.MaxRegisteredTs, readregistry.New(config.Budgets.registeredReads, state.MaxRegisteredTs)
+	s := &Shard{config: config, state: state.Open[leaderTxnState](state.Config{
+		Group: config.Group, ShardCount: config.ShardCount, Space: config.Space, StoreBudget: config.Budget, LockBudget: config.Budgets.locks,
+		Logger: config.Logger, Versions: config.Versions,
+	}, config.Loop.Now())}
+	s.store, s.locks = s.state.Store(), s.state.Locks()
+	s.registeredReads = readregistry.New(config.Budgets.registeredReads, s.state.MaxRegisteredTS())
+	s.expireRegisteredReads()
 	s.admissions.pending = map[keyspace.Timestamp]*admission{}
-	s.locks = locktable.Open[leaderTxnState](state, store, config.Budgets.locks, config.ShardCount, s.appliedAt)
-	s.lateAborts, s.appliedSeal = state.LateAborts, cmp.Or(state.Seal, new(wire.SealState))
-	s.applyWatermarks(state.Watermarks)
 	return s
 }
 
@@ -115,28 +100,20 @@ func (s *Shard) IsFull() bool {
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
-	state := &wire.ShardState{LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, Seal: s.appliedSeal}
-	state.ClusterVersion, state.MaxRegisteredTs = s.clusterVersion.Load(), s.maxRegisteredTS
-	s.locks.BeginCheckpoint(state)
-	encodedState, err := state.MarshalVT()
-	if err != nil {
-		panic(fmt.Errorf("shard %d: encode checkpoint: %w", s.config.Group, err))
-	}
-	write, endStore := s.store.BeginCheckpoint(encodedState)
-	return write, func() {
-		endStore()
-		s.locks.EndCheckpoint()
-	}
+	return s.state.BeginCheckpoint()
 }
+
+// Prefetch implements multiraft.StateMachine.
+func (s *Shard) Prefetch(requests []*wire.Request) { s.state.PrefetchRequests(requests) }
+
+// AllowSkipping implements multiraft.PartialApplier.
+func (s *Shard) AllowSkipping() { s.isSkippingAllowed = true }
+
+// HasSkipped implements multiraft.PartialApplier.
+func (s *Shard) HasSkipped() bool { return s.state.HasSkipped() }
 
 // Close implements multiraft.StateMachine.
 func (s *Shard) Close() {
-	s.locks.Close()
 	s.registeredReads.Close()
-	s.store.Close()
-}
-
-// holdsKey reports whether key belongs to this shard.
-func (s *Shard) holdsKey(key []byte) bool {
-	return keyspace.LocateKey(key, s.config.ShardCount) == s.config.Group
+	s.state.Close()
 }

@@ -116,12 +116,12 @@ func TestStateThatSkippedCommandsLeaveReadableIsExact(t *testing.T) {
 		}
 		skippingCount++
 		require.LessOrEqual(t, damaged.Report().RecordFloor, intact.Report().RecordFloor)
-		require.NotNil(t, damaged.checkSkipped(&wire.Request{Body: &wire.Request_Prewrite{Prewrite: newPutPrewrite(generator.now, 1)}}))
+		require.NotNil(t, damaged.state.CheckSkipped(&wire.Request{Body: &wire.Request_Prewrite{Prewrite: newPutPrewrite(generator.now, 1)}}))
 		for index := range randomKeyCount {
 			key := formatRandomKey(index)
 			scan := &wire.ScanRequest{Range: &wire.KeyRange{Start: key, End: formatRandomKey(index + 1)}}
-			err := damaged.checkSkipped(newReadRequest(key))
-			require.Equal(t, err, damaged.checkSkipped(&wire.Request{Body: &wire.Request_Scan{Scan: scan}}))
+			err := damaged.state.CheckSkipped(newReadRequest(key))
+			require.Equal(t, err, damaged.state.CheckSkipped(&wire.Request{Body: &wire.Request_Scan{Scan: scan}}))
 			if err == nil {
 				_ = engine.CatchDamage(func() { // The damaged entry itself stays unreadable.
 					require.Equal(t, describeKey(intact, key, generator.now), describeKey(damaged, key, generator.now), "seed %d, key %q", seed, key)
@@ -130,9 +130,9 @@ func TestStateThatSkippedCommandsLeaveReadableIsExact(t *testing.T) {
 			}
 		}
 		for _, prewrite := range generator.prewrites {
-			if damaged.checkSkipped(&wire.Request{Body: &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: prewrite.StartTs}}}) == nil {
+			if damaged.state.CheckSkipped(&wire.Request{Body: &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: prewrite.StartTs}}}) == nil {
 				_ = engine.CatchDamage(func() {
-					expected, actual := intact.getRecord(prewrite.StartTs), damaged.getRecord(prewrite.StartTs)
+					expected, actual := intact.state.GetRecord(prewrite.StartTs), damaged.state.GetRecord(prewrite.StartTs)
 					require.True(t, expected.State == actual.State && expected.CommitTS == actual.CommitTS, "seed %d, txn %d", seed, prewrite.StartTs)
 				})
 			}

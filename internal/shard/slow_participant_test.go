@@ -25,7 +25,7 @@ func TestQueriesToOtherShardsOutlastALongRoundTrip(t *testing.T) {
 			}
 			p.leader.leader.migrateLegacyFence()
 			p.runLine("sleep ms=10000")
-			require.True(t, p.leader.getRecord(10).IsDecided(), "undecided after %d queries", p.queryCount)
+			require.True(t, p.leader.state.GetRecord(10).IsDecided(), "undecided after %d queries", p.queryCount)
 		})
 	}
 }

@@ -49,7 +49,7 @@ func TestFollowerStopsAtUnknownContent(t *testing.T) {
 			data, err := entry.MarshalVT()
 			require.NoError(t, err)
 			requireUnsupportedFormat(t, expected, func() { follower.Apply(data, false) })
-			require.Equal(t, wire.TxnState_NONE, follower.getRecord(256).State)
+			require.Equal(t, wire.TxnState_NONE, follower.state.GetRecord(256).State)
 			require.False(t, follower.store.Get(key, math.MaxUint64).Found)
 		})
 	}

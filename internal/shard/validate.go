@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func (l *leader) handleValidate(r request, validate *wire.ValidateRequest) {
 	for _, key := range validate.Keys {
 		if readTS := cmp.Or(validate.ReadTs, validate.StartTs); l.store.NeedsChangePreload(key, readTS) {
 			uncachedKeys = append(uncachedKeys, key)
-		} else if l.mayHaveChangedSince(key, readTS) {
+		} else if l.state.MayHaveChangedSince(key, readTS) {
 			l.refuseStaleRead(r, key)
 			return
 		}
@@ -50,7 +51,7 @@ func (l *leader) validateUncachedKeys(r request, keys [][]byte, isFirstPreloaded
 			})
 			return
 		}
-		if l.mayHaveChangedSince(key, readTS) {
+		if l.state.MayHaveChangedSince(key, readTS) {
 			l.refuseStaleRead(r, key)
 			return
 		}
@@ -80,7 +81,7 @@ func (l *leader) validateRanges(r request, ranges []*wire.KeyRange) {
 }
 
 func (l *leader) refuseStaleRead(r request, key []byte) {
-	l.refuse(r, newConflictError(r.Request.GetValidate().StartTs, key, "was written after the transaction read it"))
+	l.refuse(r, state.NewConflictError(r.Request.GetValidate().StartTs, key, "was written after the transaction read it"))
 }
 
 func (l *leader) findValidationBlocker(validate *wire.ValidateRequest) *lock {

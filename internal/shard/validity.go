@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -14,7 +12,7 @@ import (
 // commit known to the leader. It returns 0 if the leader cannot read there at once.
 func (l *leader) chooseReadTS(requestedTS, sinceTS keyspace.Timestamp) keyspace.Timestamp {
 	latestTS := max(l.lease.maxTS, l.lease.maxReleasedTS, sinceTS)
-	if requestedTS != 0 || !l.lease.isFenced || latestTS < l.watermarks.SafePoint || latestTS > l.lease.appliedEnd {
+	if requestedTS != 0 || !l.lease.isFenced || latestTS < l.state.Watermarks().SafePoint || latestTS > l.lease.appliedEnd {
 		return requestedTS
 	}
 	return latestTS
@@ -32,17 +30,7 @@ func (l *leader) startValidity(sinceTS, ts keyspace.Timestamp) *wire.Validity {
 
 // includeKey narrows validity, which may be nil, to its last timestamp unless key is known to be unchanged.
 func (l *leader) includeKey(validity *wire.Validity, key []byte) {
-	if validity.GetFirstTs() < validity.GetLastTs() && (validity.FirstTs < l.watermarks.SafePoint || l.isWrittenAfter(key, validity.FirstTs)) {
+	if validity.GetFirstTs() < validity.GetLastTs() && (validity.FirstTs < l.state.Watermarks().SafePoint || l.isWrittenAfter(key, validity.FirstTs)) {
 		validity.FirstTs = validity.LastTs
 	}
-}
-
-// mayHaveChangedSince is true below the safe point, where the store has dropped its deletions.
-func (s *Shard) mayHaveChangedSince(key []byte, ts keyspace.Timestamp) bool {
-	return ts < s.watermarks.SafePoint || s.store.ChangedSince(key, ts)
-}
-
-// getReadTS returns the timestamp above which a version conflicts with mutation, unless that is blind.
-func getReadTS(prewrite *wire.PrewriteRequest, mutation *wire.Mutation) keyspace.Timestamp {
-	return cmp.Or(mutation.ReadTs, prewrite.StartTs)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/shard/locktable"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/shard/waitqueue"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -184,7 +185,7 @@ func (l *leader) yieldToQueue(r request, prewrite *wire.PrewriteRequest) bool {
 		case blocker == nil && (!isPaused || !prewrite.FailFast):
 			continue
 		case prewrite.FailFast, prewrite.Priority != 0, needsUnchanged && l.queue.HasKey(mutation.Key):
-			l.refuse(r, newConflictError(prewrite.StartTs, mutation.Key, "has older transactions in its wait queue"))
+			l.refuse(r, state.NewConflictError(prewrite.StartTs, mutation.Key, "has older transactions in its wait queue"))
 		default:
 			l.park(&blocker.Waiters, len(blocker.Waiters), r)
 		}
@@ -225,7 +226,7 @@ func (l *leader) fixEarlyReadTS(r *request, ts keyspace.Timestamp) *wire.ReadReq
 // coordinator's own Finalize follows one hop later.
 func (l *leader) recordCommitInQueue(prewrite *wire.PrewriteRequest, commitTS keyspace.Timestamp) {
 	switch now := l.config.Loop.Now(); {
-	case prewrite.Priority != 0 && len(prewrite.Participants) > 1 && l.holdsKey(prewrite.Primary):
+	case prewrite.Priority != 0 && len(prewrite.Participants) > 1 && l.state.HoldsKey(prewrite.Primary):
 		finalize := &wire.FinalizeRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, State: wire.TxnState_COMMITTED, CommitTs: commitTS}
 		finalize.DecisionProof = l.config.Signer.SignDecision(describeFinalize(finalize, prewrite.Participants))
 		l.sendToOtherShards(prewrite.Participants, &wire.Request{Body: &wire.Request_Finalize{Finalize: finalize}})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -111,7 +112,7 @@ func (l *leader) waitOrConflict(r request, startTS keyspace.Timestamp, held *loc
 		l.waitForLock(r, held)
 		return
 	}
-	l.refuse(r, newConflictError(startTS, held.Mutation.Key, "is locked by a younger transaction"))
+	l.refuse(r, state.NewConflictError(startTS, held.Mutation.Key, "is locked by a younger transaction"))
 }
 
 // refuse fails r with err, and counts it if it is a conflict.
@@ -126,10 +127,4 @@ func (l *leader) refuse(r request, err *wire.Error) {
 func (l *leader) refuseAsOverloaded(r request, resource string) {
 	l.counters.Overloads++
 	r.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "shard %d has too many %s", l.config.Group, resource))
-}
-
-func newConflictError(startTS keyspace.Timestamp, key []byte, reason string) *wire.Error {
-	err := rpc.Errorf(wire.ErrorCode_CONFLICT, "txn %d: key %q %s", startTS, key, reason)
-	err.Key = key
-	return err
 }

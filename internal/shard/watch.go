@@ -147,7 +147,7 @@ func (t *watchTable) findOrAddRange(start, end string) *watchedRange {
 // fireIfChanged fires w unless no applied commit above its timestamp has written in its range from
 // start onward. Below the safe point, a deletion may have left no trace. Neither has a write that a recovery has lost.
 func (l *leader) fireIfChanged(w *watch, start []byte) {
-	if w.afterTS >= max(l.watermarks.SafePoint, l.seal.MinStartTs) {
+	if w.afterTS >= max(l.state.Watermarks().SafePoint, l.seal.MinStartTs) {
 		key, pause := l.store.FindChange(start, []byte(w.watched.end), w.afterTS)
 		if pause.IsPaused() {
 			l.resumeSearchAfterPause(w.watched, pause, func() {

@@ -84,7 +84,7 @@ func (w *watch) isFirstScanComplete() bool {
 // by requestedAt. It asks the primaries of those transactions.
 func (l *leader) queryLockHolders(watched *watchedRange, requestedAt time.Duration) (hasLock bool) {
 	for held := range l.locks.IterateRange([]byte(watched.start), []byte(watched.end)) {
-		if txn := held.Txn; txn.CreatedAt <= requestedAt && txn.Leader.undecidedAt <= requestedAt && !l.holdsKey(txn.Prewrite.Primary) {
+		if txn := held.Txn; txn.CreatedAt <= requestedAt && txn.Leader.undecidedAt <= requestedAt && !l.state.HoldsKey(txn.Prewrite.Primary) {
 			if hasLock = true; !txn.Leader.isDeciding && !txn.Leader.isQueriedForWatch {
 				l.queryPrimary(txn)
 			}

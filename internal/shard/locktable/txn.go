@@ -71,7 +71,7 @@ func (l *Lock[A]) Next() *Lock[A] { return l.next }
 
 // Excludes reports whether the lock is incompatible with a lock for mutation.
 func (l *Lock[A]) Excludes(mutation *wire.Mutation) bool {
-	return l.Mutation.Operation != wire.Operation_ADD || mutation.Operation != wire.Operation_ADD
+	return !IsAdd(l.Mutation) || !IsAdd(mutation)
 }
 
 // IsReleasedPut reports whether the lock is a put whose outcome is known.
@@ -84,3 +84,6 @@ func HasMutationInRange(mutations []*wire.Mutation, start, end []byte) bool {
 	index, _ := slices.BinarySearchFunc(mutations, start, func(m *wire.Mutation, key []byte) int { return bytes.Compare(m.Key, key) })
 	return index < len(mutations) && (len(end) == 0 || bytes.Compare(mutations[index].Key, end) < 0)
 }
+
+// IsAdd reports whether mutation is an ADD, whose locks can share a key.
+func IsAdd(mutation *wire.Mutation) bool { return mutation.Operation == wire.Operation_ADD }

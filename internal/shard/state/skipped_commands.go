@@ -1,16 +1,17 @@
-package shard
+package state
 
 import (
 	"bytes"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidwall/btree"
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -22,7 +23,7 @@ import (
 
 // skippedCommands is what the skipped commands have left unknown. No prepared transaction is in startTSs.
 type skippedCommands struct {
-	isAllowed bool
+	isAllowed bool // ApplyOrSkip is running.
 	exist     atomic.Bool
 
 	keys     btree.Set[string]
@@ -31,30 +32,24 @@ type skippedCommands struct {
 	recordFloor keyspace.Timestamp
 }
 
-var _ multiraft.PartialApplier = (*Shard)(nil)
+// HasSkipped reports whether ApplyOrSkip has left any state unknown.
+func (s *State[A]) HasSkipped() bool { return s.skipped.exist.Load() }
 
-// AllowSkipping implements multiraft.PartialApplier.
-func (s *Shard) AllowSkipping() { s.skipped.isAllowed = true }
-
-// HasSkipped implements multiraft.PartialApplier.
-func (s *Shard) HasSkipped() bool { return s.skipped.exist.Load() }
-
-func (s *Shard) maySkip() bool { return s.skipped.isAllowed && s.leader == nil }
-
-// applyOrSkipCommand is applyCommand for a command that this replica has not proposed.
-func (s *Shard) applyOrSkipCommand(command *wire.ShardCommand) {
-	if !s.maySkip() || command.Watermarks != nil || command.Seal != nil || command.LeaseEnd != 0 || command.ClusterVersion != 0 || command.IdleTimes != nil ||
+// ApplyOrSkip is Apply, but skips command if it needs a damaged table or unknown state.
+func (s *State[A]) ApplyOrSkip(command *wire.ShardCommand, now time.Duration) (events Events[A]) {
+	if command.Watermarks != nil || command.Seal != nil || command.LeaseEnd != 0 || command.ClusterVersion != 0 || command.IdleTimes != nil ||
 		command.RegisteredRead != nil {
-		s.applyCommand(command, nil)
-		return
+		return s.Apply(command, now)
 	}
+	s.skipped.isAllowed = true
+	defer func() { s.skipped.isAllowed = false }()
 	startTS, mutations := command.Prewrite.GetStartTs(), command.Prewrite.GetMutations()
 	if command.Prewrite == nil {
-		startTS = getDecisionID(command).StartTS
+		startTS = GetDecisionID(command).StartTS
 	}
 	isUnknown := s.skipped.startTSs[startTS] || slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return s.skipped.hasKey(m.Key) })
-	if !isUnknown && engine.CatchDamage(func() { s.applyCommand(command, nil) }) == nil {
-		return
+	if !isUnknown && engine.CatchDamage(func() { events = s.Apply(command, now) }) == nil {
+		return events
 	}
 	s.markKeysUnknown(mutations...)
 	s.skipped.startTSs[startTS] = true
@@ -62,20 +57,21 @@ func (s *Shard) applyOrSkipCommand(command *wire.ShardCommand) {
 		s.markKeysUnknown(txn.Prewrite.Mutations...)
 		s.locks.Remove(txn)
 	}
+	return Events[A]{}
 }
 
 // storeOrSkipVersion is storeVersion. The outcome of txn is known, so its other keys do not depend on this one.
-func (s *Shard) storeOrSkipVersion(txn *preparedTxn, mutation *wire.Mutation, commitTS keyspace.Timestamp) {
-	if !s.maySkip() {
+func (s *State[A]) storeOrSkipVersion(txn *locktable.Txn[A], mutation *wire.Mutation, commitTS keyspace.Timestamp) {
+	if !s.skipped.isAllowed {
 		s.storeVersion(txn, mutation, commitTS)
 	} else if engine.CatchDamage(func() { s.storeVersion(txn, mutation, commitTS) }) != nil {
 		s.markKeysUnknown(mutation)
 	}
 }
 
-func (s *Shard) markKeysUnknown(mutations ...*wire.Mutation) {
+func (s *State[A]) markKeysUnknown(mutations ...*wire.Mutation) {
 	if !s.skipped.exist.Swap(true) {
-		s.skipped.startTSs, s.skipped.recordFloor = map[keyspace.Timestamp]bool{}, s.getRecordFloor()
+		s.skipped.startTSs, s.skipped.recordFloor = map[keyspace.Timestamp]bool{}, s.getKnownRecordFloor()
 		s.config.Logger.Error("a logged command needs a damaged table, so the shard is read-only and refuses the affected keys", "shard", s.config.Group)
 	}
 	for _, mutation := range mutations {
@@ -96,9 +92,9 @@ func (c *skippedCommands) findKey(keyRange *wire.KeyRange) (found []byte) {
 	return found
 }
 
-// checkSkipped refuses a request that needs unknown state, and any that adds state, since the replica takes no checkpoint.
+// CheckSkipped refuses a request that needs unknown state, and any that adds state, since the replica takes no checkpoint.
 // An earlier copy of the request may have taken effect, so the error is the one of a shard without a leader.
-func (s *Shard) checkSkipped(received *wire.Request) *wire.Error {
+func (s *State[A]) CheckSkipped(received *wire.Request) *wire.Error {
 	if !s.HasSkipped() {
 		return nil
 	}

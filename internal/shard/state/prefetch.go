@@ -1,10 +1,11 @@
-package shard
+package state
 
 import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/prefetch"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -12,8 +13,8 @@ import (
 // file takes one step of many chains, so their misses overlap. Nothing here affects a result. See
 // journal/apply-path.md.
 
-// prefetchCommandCount is the number of commands whose data fits the processor's first-level cache.
-const prefetchCommandCount = 32
+// PrefetchCommandCount is the number of commands whose data fits the processor's first-level cache.
+const PrefetchCommandCount = 32
 
 // prefetcher holds the scratch space of a prefetch.
 type prefetcher struct {
@@ -30,19 +31,19 @@ func (p *prefetcher) reset() {
 	p.decided, p.storeKeys, p.lockKeys, p.scanStarts = p.decided[:0], p.storeKeys[:0], p.lockKeys[:0], p.scanStarts[:0]
 }
 
-// Prefetch implements multiraft.StateMachine. The requests have not been checked.
-func (s *Shard) Prefetch(requests []*wire.Request) {
+// PrefetchRequests loads the memory that serving requests will touch. They have not been checked.
+func (s *State[A]) PrefetchRequests(requests []*wire.Request) {
 	p := &s.prefetcher
 	for _, received := range requests {
 		switch body := received.Body.(type) {
 		case *wire.Request_Read:
-			for _, key := range body.Read.Keys[:min(len(body.Read.Keys), prefetchCommandCount)] {
+			for _, key := range body.Read.Keys[:min(len(body.Read.Keys), PrefetchCommandCount)] {
 				prefetch.Bytes(key)
 				p.storeKeys, p.lockKeys = append(p.storeKeys, key), append(p.lockKeys, key)
 			}
 		case *wire.Request_Prewrite:
 			s.prefetchPrewrite(body.Prewrite)
-			if len(body.Prewrite.Conditions) > 0 || slices.ContainsFunc(body.Prewrite.Mutations, isAdd) {
+			if len(body.Prewrite.Conditions) > 0 || slices.ContainsFunc(body.Prewrite.Mutations, locktable.IsAdd) {
 				p.storeKeys = appendKeys(p.storeKeys, body.Prewrite.Mutations)
 			}
 		case *wire.Request_Scan:
@@ -59,8 +60,8 @@ func (s *Shard) Prefetch(requests []*wire.Request) {
 	p.reset()
 }
 
-// prefetchCommands loads the memory that applying commands will touch.
-func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
+// PrefetchCommands loads the memory that applying commands will touch.
+func (s *State[A]) PrefetchCommands(commands []*wire.ShardCommand) {
 	p, prewriteCount := &s.prefetcher, 0
 	for _, command := range commands {
 		switch {
@@ -68,7 +69,7 @@ func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
 			s.prefetchPrewrite(command.Prewrite)
 			prewriteCount++
 		case command.Commit != nil, command.Finalize != nil:
-			id := getDecisionID(command)
+			id := GetDecisionID(command)
 			s.prefetchDecision(id.StartTS, id.Primary)
 		}
 	}
@@ -83,7 +84,7 @@ func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
 	writeCount := len(p.storeKeys)
 	for _, command := range commands {
 		mutations := command.Prewrite.GetMutations()
-		for _, mutation := range mutations[:min(len(mutations), prefetchCommandCount)] {
+		for _, mutation := range mutations[:min(len(mutations), PrefetchCommandCount)] {
 			if !mutation.Blind {
 				p.storeKeys = append(p.storeKeys, mutation.Key)
 			}
@@ -93,33 +94,20 @@ func (s *Shard) prefetchCommands(commands []*wire.ShardCommand) {
 	p.reset()
 }
 
-// prefetchOrigins loads what the leader has kept of commands since it proposed them.
-func prefetchOrigins(commands []*wire.ShardCommand, origins []request) {
-	for index, command := range commands {
-		prefetch.Object(command)
-		prefetch.Object(origins[index].Request)
-	}
-	for _, command := range commands {
-		prefetch.Object(command.Prewrite)
-		prefetch.Object(command.Commit)
-		prefetch.Object(command.Finalize)
-	}
-}
-
-func (s *Shard) prefetchPrewrite(prewrite *wire.PrewriteRequest) {
+func (s *State[A]) prefetchPrewrite(prewrite *wire.PrewriteRequest) {
 	s.locks.PrefetchTxnBucket(prewrite.StartTs)
 	prefetch.Bytes(prewrite.Primary)
 	s.prefetcher.lockKeys = appendKeys(s.prefetcher.lockKeys, prewrite.Mutations)
 }
 
-func (s *Shard) prefetchDecision(startTS keyspace.Timestamp, primary []byte) {
+func (s *State[A]) prefetchDecision(startTS keyspace.Timestamp, primary []byte) {
 	s.locks.PrefetchTxnBucket(startTS)
 	prefetch.Bytes(primary)
 	s.prefetcher.decided = append(s.prefetcher.decided, startTS)
 }
 
 // prefetchLocks loads the decided transactions and the buckets of the lock keys.
-func (s *Shard) prefetchLocks() {
+func (s *State[A]) prefetchLocks() {
 	for _, startTS := range s.prefetcher.decided {
 		s.locks.PrefetchTxn(startTS)
 	}
@@ -130,8 +118,8 @@ func (s *Shard) prefetchLocks() {
 
 // prefetchMutations loads the next keys of a large transaction if those before index were the last
 // to be loaded.
-func (s *Shard) prefetchMutations(mutations []*wire.Mutation, index int) {
-	if p := &s.prefetcher; index > 0 && index%prefetchCommandCount == 0 {
+func (s *State[A]) prefetchMutations(mutations []*wire.Mutation, index int) {
+	if p := &s.prefetcher; index > 0 && index%PrefetchCommandCount == 0 {
 		p.storeKeys = appendKeys(p.storeKeys, mutations[index:])
 		s.store.Prefetch(p.storeKeys, 0)
 		p.reset()
@@ -141,7 +129,7 @@ func (s *Shard) prefetchMutations(mutations []*wire.Mutation, index int) {
 // appendKeys loads mutations and appends their keys. It leaves out most of a large transaction,
 // which would not stay cached.
 func appendKeys(keys [][]byte, mutations []*wire.Mutation) [][]byte {
-	for _, mutation := range mutations[:min(len(mutations), prefetchCommandCount)] {
+	for _, mutation := range mutations[:min(len(mutations), PrefetchCommandCount)] {
 		prefetch.Bytes(mutation.Key)
 		prefetch.Bytes(mutation.Value)
 		keys = append(keys, mutation.Key)

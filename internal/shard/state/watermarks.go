@@ -1,0 +1,52 @@
+package state
+
+import (
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/txnstate"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+func (s *State[A]) applyWatermarks(watermarks *wire.Watermarks) {
+	current := s.watermarks
+	current.SafePoint = max(current.SafePoint, watermarks.GetSafePoint())
+	current.Horizon = max(current.Horizon, watermarks.GetHorizon())
+	current.OutcomeHorizon = max(current.OutcomeHorizon, watermarks.GetOutcomeHorizon())
+	current.RestoreFence = max(current.RestoreFence, watermarks.GetRestoreFence())
+	current.RestoreEnd = max(current.RestoreEnd, watermarks.GetRestoreEnd())
+	if watermarks.GetRestoreLoad() > current.RestoreLoad {
+		current.RestoreLoad, current.RestoreChecksum = watermarks.RestoreLoad, watermarks.RestoreChecksum
+	}
+	current.ApplicationWriteTs = max(current.ApplicationWriteTs, watermarks.GetApplicationWriteTs())
+	current.LegacyRecoveryFence = max(current.LegacyRecoveryFence, watermarks.GetLegacyRecoveryFence())
+	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
+	s.store.SetSafePoint(s.getKnownRecordFloor())
+	s.store.DropOutcomes(current.Horizon, s.lateAborts.expire(current.OutcomeHorizon))
+}
+
+// getKnownRecordFloor returns the timestamp below which the shard has no prepared record and accepts
+// none, so that no version can still appear there. A released lock counts until its Finalize is
+// applied, since the next leader would have to resolve it again.
+func (s *State[A]) getKnownRecordFloor() uint64 {
+	return s.locks.GetOldestStartTS(s.watermarks.SafePoint)
+}
+
+// GetHorizon returns the timestamp below which this shard may have dropped its record of id. Above
+// it, a missing primary record proves that the transaction has not committed.
+func (s *State[A]) GetHorizon(id txnstate.ID) uint64 {
+	if s.HoldsKey(id.Primary) {
+		return s.getOutcomeHorizon()
+	}
+	return s.watermarks.Horizon
+}
+
+func (s *State[A]) getOutcomeHorizon() uint64 {
+	return max(s.watermarks.OutcomeHorizon, s.seal.LostOutcomeHorizon)
+}
+
+// GetRecordFloor returns this shard's term of the minimum that defines the horizon. It covers the locks of skipped commands.
+func (s *State[A]) GetRecordFloor() keyspace.Timestamp {
+	if s.HasSkipped() {
+		return s.skipped.recordFloor
+	}
+	return s.getKnownRecordFloor()
+}
