@@ -117,7 +117,7 @@ func (l *leader) observeDecision(decided state.Decision[leaderTxnState], commitT
 		l.observeTimestamp(commitTS)
 		l.recordCommitInQueue(&txn.Prewrite.PrewriteRequest, commitTS)
 	}
-	l.notifyDecision(txn, commitTS)
+	l.watches.NotifyDecision(txn.Prewrite.Mutations, commitTS, txn.Release() != nil)
 	l.wakeWaiters(txn)
 }
 

@@ -1,11 +1,10 @@
 package shard
 
 import (
-	"sync/atomic"
-
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/readregistry"
+	"github.com/primakv/primakv/internal/shard/watch"
 )
 
 var _ multiraft.LockHolder = (*Shard)(nil)
@@ -18,7 +17,7 @@ type Budgets struct {
 	limit           int64
 	locks           *locktable.Budget
 	preloadSlots    preloadSemaphore
-	freeWatchBytes  atomic.Int64 // Negative after an overdraft.
+	watches         *watch.Budget
 	waiters         waiterBudget
 	registeredReads *readregistry.Budget
 }
@@ -27,7 +26,7 @@ type Budgets struct {
 // and half as many to registered reads.
 func NewBudgets(limit int64) *Budgets {
 	b := &Budgets{limit: limit, locks: locktable.NewBudget(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
-	b.freeWatchBytes.Store(2 * limit)
+	b.watches = watch.NewBudget(2 * limit)
 	b.registeredReads = readregistry.NewBudget(limit / 2)
 	b.waiters.limits = [waiterClassCount]int64{smallWaiters: limit / 2, largeLockWaiters: limit / 4, otherLargeWaiters: limit / 4}
 	return b

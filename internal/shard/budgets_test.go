@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/watch"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -29,6 +30,7 @@ func TestPreloadsOfAllLeadersShareTheSlotsOfTheNode(t *testing.T) {
 }
 
 func TestWatchesOfAllLeadersShareTheBudgetOfTheNode(t *testing.T) {
+	const watchOverhead = 512 // The charge of a watch, in bytes, without its bounds.
 	const watchCount = 2 * testMemoryLimit / watchOverhead * 2 / 3
 	budgets := NewBudgets(testMemoryLimit)
 	addWatches := func() *watchClient {
@@ -44,8 +46,8 @@ func TestWatchesOfAllLeadersShareTheBudgetOfTheNode(t *testing.T) {
 	require.InEpsilon(t, watchCount/2, len(second.refusedIDs), 0.1)
 	first.loop.Advance(rpc.WatchPollTimeout) // Answers the poll.
 	first.leader.StopLeading()
-	second.loop.Advance(rpc.WatchPollTimeout + sessionTimeout)
-	require.EqualValues(t, 2*testMemoryLimit, budgets.freeWatchBytes.Load())
+	second.loop.Advance(rpc.WatchPollTimeout + watch.OfferTimeout)
+	require.Zero(t, budgets.watches.Usage())
 }
 
 func TestMeasuredLockMemoryOffsetsTheShortageOfItsReplica(t *testing.T) {

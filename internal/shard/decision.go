@@ -60,7 +60,7 @@ func (l *leader) decidePrepared(r request, command *wire.ShardCommand, txn *prep
 func (l *leader) releaseEarly(r request, command *wire.ShardCommand, txn *preparedTxn) {
 	l.queueCommand(command, r)
 	l.requestProposalFor(r)
-	l.notifyDecision(txn, command.Finalize.CommitTs) // It tells a first report from a repeated one by txn.Release().
+	l.watches.NotifyDecision(txn.Prewrite.Mutations, command.Finalize.CommitTs, txn.Release() != nil)
 	l.locks.ReleaseTxn(txn, command.Finalize)
 	l.lease.maxReleasedTS = max(l.lease.maxReleasedTS, command.Finalize.CommitTs)
 	l.wakeWaiters(txn)

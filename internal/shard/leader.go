@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/watch"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -41,7 +42,7 @@ type leader struct {
 	intents      intentTable
 	queue        waitQueue
 	reservations reservationTable
-	watches      watchTable
+	watches      *watch.Table
 	contention   contentionSummary
 	// deciding has a key for each transaction that has no record but an unapplied Commit, Abort or
 	// Finalize. The value holds the later ones, which the first one's result answers.
@@ -63,8 +64,9 @@ type leader struct {
 
 // StartLeading implements multiraft.StateMachine.
 func (s *Shard) StartLeading() {
-	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, watches: newWatchTable(), activeWaiters: map[*request]struct{}{}}
+	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, activeWaiters: map[*request]struct{}{}}
 	l.intents.conditionKeys = map[string]bool{}
+	l.watches = watch.NewTable(s.config.Loop, s.store, watchSource{l}, s.config.Budgets.watches)
 	s.leader = l
 	for _, txn := range s.locks.Txns() {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
@@ -83,7 +85,10 @@ func (s *Shard) StartLeading() {
 func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader = nil
-	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed, l.watches.listPolls())
+	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed)
+	for _, poll := range l.watches.Close() {
+		unanswered = append(unanswered, request{Call: poll})
+	}
 	unanswered = slices.Concat(unanswered, l.repeats.deferred, l.repeats.due)
 	for _, entry := range l.proposals.entries {
 		unanswered = append(unanswered, entry.origins...)
@@ -99,7 +104,6 @@ func (s *Shard) StopLeading() {
 	for entry := range l.queue.IterateEntries {
 		unanswered = append(unanswered, entry.Waiters...)
 	}
-	l.refundWatchMemory()
 	l.setWaiterUsages([waiterClassCount]int64{})
 	failure := s.newStepDownError()
 	s.admissions.releaseAll(failure)

@@ -34,7 +34,7 @@ type leaderTxnState struct {
 	// checkedCommitTS is the commit timestamp of the last successful checkLocks.
 	checkedCommitTS keyspace.Timestamp
 	isCheckingLocks bool
-	// undecidedAt is a time at which the primary had not decided. See queryLockHolders.
+	// undecidedAt is a time at which the primary had not decided. See watch.Source.QueryLockHolders.
 	undecidedAt       time.Duration
 	isQueriedForWatch bool
 	waiters           []request

@@ -114,3 +114,9 @@ func (l *leader) overlayLock(value *wire.Value, held *lock) {
 	}
 	value.Value, value.Found = append(value.Value[:0], l.locks.GetMutationValue(held.Txn, mutation)...), mutation.Operation != wire.Operation_DELETE
 }
+
+// hashLockHolders returns wire.ReadResponse.LockDigest for keyRange and ts.
+func (l *leader) hashLockHolders(keyRange *wire.KeyRange, ts keyspace.Timestamp) uint64 {
+	holders, _ := l.locks.FindHolders(string(keyRange.GetStart()), string(keyRange.GetEnd()))
+	return holders.GetDigest(ts)
+}

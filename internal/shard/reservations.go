@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/watch"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
 	// reservationTimeout is how long a skip-locked scan hides an entry that it does not then lock.
-	reservationTimeout  = 500 * time.Millisecond
+	reservationTimeout  = watch.OfferTimeout
 	maxReservationCount = 256 << 10
 )
 
@@ -88,7 +89,7 @@ func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReser
 func (l *leader) releaseReservation(key string, owner uint64) {
 	if current, isReserved := l.reservations.owners[key]; isReserved && current == owner {
 		delete(l.reservations.owners, key)
-		l.notifyWatches(key, 0)
+		l.watches.NotifyKey(key, 0)
 	}
 }
 

@@ -70,7 +70,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	if scan.SkipLocked {
 		l.reserveEntries(entries, scan.owner)
 		if len(entries) == 0 && remainder == nil {
-			l.repeatOffer(keyspace.AliasKey(scan.Range.GetStart()))
+			l.watches.RepeatOffer(keyspace.AliasKey(scan.Range.GetStart()))
 		}
 	} else if l.waitForWrites(r, scan.ts, examined) {
 		return

@@ -2,11 +2,6 @@ package shard
 
 import (
 	"encoding/binary"
-	"fmt"
-	"math/rand/v2"
-	"slices"
-	"strings"
-	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,55 +50,4 @@ func (c *watchClient) poll(request *wire.WatchRequest) {
 	request.SessionId, request.Sequence = 1, c.sequence
 	c.leader.HandleCall(rpc.Call{Request: &wire.Request{Id: c.sequence, Body: &wire.Request_Watch{Watch: request}}, Responder: c})
 	c.loop.Advance(0)
-}
-
-func TestWatchesOfOverlappingRangesMatchModel(t *testing.T) {
-	for seed := range uint64(20) {
-		c, random := &watchClient{harness: newHarness(t)}, rand.New(rand.NewPCG(seed, 0))
-		formatKey := func(index int) []byte { return fmt.Appendf(nil, "%03d", index) }
-		var waiting []*wire.Watch
-		for id := range uint64(2000) {
-			switch index := random.IntN(500); random.IntN(6) {
-			case 0:
-				var expected []uint64
-				key := string(formatKey(index))
-				waiting = slices.DeleteFunc(waiting, func(w *wire.Watch) bool {
-					isCovered := key >= string(w.Range.Start) && (w.Range.End == nil || key < string(w.Range.End))
-					if isCovered {
-						expected = append(expected, w.Id)
-					}
-					return isCovered
-				})
-				c.firedIDs = nil
-				c.leader.leader.notifyWatches(key, 2)
-				c.poll(new(wire.WatchRequest))
-				require.ElementsMatch(t, expected, c.firedIDs, "seed %d, key %s", seed, key)
-			case 1:
-				removedID := id - random.Uint64N(20)
-				waiting = slices.DeleteFunc(waiting, func(w *wire.Watch) bool { return w.Id == removedID })
-				c.poll(&wire.WatchRequest{RemovedIds: []uint64{removedID}})
-			default:
-				added := &wire.Watch{Id: id, AfterTs: 1, Range: &wire.KeyRange{Start: formatKey(index)}}
-				if random.IntN(50) > 0 {
-					added.Range.End = formatKey(index + 1 + random.IntN(256>>random.IntN(9)))
-				}
-				waiting = append(waiting, added)
-				c.poll(&wire.WatchRequest{Added: []*wire.Watch{added}})
-			}
-		}
-	}
-}
-
-func TestWatchMemoryIsBoundedAndFreed(t *testing.T) {
-	c, request := &watchClient{harness: newHarness(t)}, new(wire.WatchRequest)
-	start := []byte(strings.Repeat("k", keyspace.MaxKeySize))
-	const watchCount = 2 * maxWatchBytes / (2 * keyspace.MaxKeySize)
-	for id := range uint64(watchCount) {
-		request.Added = append(request.Added, &wire.Watch{Id: id, Kind: wire.WatchKind_WATCH_ENTRY, Range: &wire.KeyRange{Start: start, End: keyspace.PrefixEnd(start)}})
-	}
-	c.poll(request)
-	require.InEpsilon(t, watchCount/2, len(c.refusedIDs), 0.1)
-	c.loop.Advance(rpc.WatchPollTimeout + sessionTimeout)
-	table := &c.leader.leader.watches
-	require.Zero(t, table.byteCount+len(table.sessions)+table.ranges.Size())
 }

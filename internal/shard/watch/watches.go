@@ -1,4 +1,4 @@
-package shard
+package watch
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 	"github.com/rdleal/intervalst/interval"
 	"github.com/tidwall/btree"
 
-	"github.com/primakv/primakv/internal/heaplimit"
+	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
@@ -29,8 +29,14 @@ const (
 // unboundedEnd is above every key and range bound.
 var unboundedEnd = strings.Repeat("\xff", keyspace.MaxKeySize+2)
 
-// watchTable holds the watches of one leader. See wire.WatchKind for their conditions.
-type watchTable struct {
+// Table holds the watches of one leader. See wire.WatchKind for their conditions.
+type Table struct {
+	loop     eventloop.Loop
+	store    *mvcc.Store
+	source   Source
+	budget   *Budget
+	isClosed bool
+
 	sessions  map[uint64]*watchSession
 	ranges    *interval.SearchTree[*watchedRange, string] // Invariant: each has a waiting watch.
 	offers    btree.Map[string, *watch]                   // The entries that have just fired a watch.
@@ -43,13 +49,7 @@ type watchTable struct {
 	dueTimerAt time.Duration // The time of the earliest pending timer, or 0.
 
 	digestChecks digestCheckQueue
-}
-
-func newWatchTable() watchTable {
-	return watchTable{
-		sessions: map[uint64]*watchSession{}, ranges: interval.NewSearchTree[*watchedRange](strings.Compare),
-		dueChecks: btree.NewBTreeG(isDueCheckEarlier),
-	}
+	keyBuffer    [][]byte // For Source.AppendFreeReleasedPuts.
 }
 
 // watchedRange holds the waiting watches of the range [start, end).
@@ -59,8 +59,8 @@ type watchedRange struct {
 	waitingCount    int
 	isOfferDeferred bool
 	scannedOrder    uint64        // A search for entries that began after the watches up to this order has ended.
-	repeatedKey     string        // That of the latest offer that repeatOffer has passed on.
-	nextDueCheckAt  time.Duration // 0 unless the range is in watchTable.dueChecks.
+	repeatedKey     string        // That of the latest offer that RepeatOffer has passed on.
+	nextDueCheckAt  time.Duration // 0 unless the range is in Table.dueChecks.
 }
 
 // watch stays in its session while it waits, and then while its offer lasts.
@@ -81,7 +81,8 @@ type watch struct {
 	isChangeScanComplete, isConfirming bool
 }
 
-func checkWatches(added []*wire.Watch) *wire.Error {
+// Check refuses malformed watches, which HandlePoll must not get.
+func Check(added []*wire.Watch) *wire.Error {
 	for _, w := range added {
 		switch start, end := w.Range.GetStart(), w.Range.GetEnd(); {
 		case max(len(start), len(end)) > keyspace.MaxKeySize+1:
@@ -94,65 +95,53 @@ func checkWatches(added []*wire.Watch) *wire.Error {
 	return nil
 }
 
-func (l *leader) addWatch(session *watchSession, added *wire.Watch) {
-	l.removeWatch(session.watches[added.Id])
-	if l.watches.byteCount >= maxWatchBytes || !l.hasWatchMemory() {
-		l.counters.Overloads++
+// addWatch returns false if it refuses added for lack of memory.
+func (t *Table) addWatch(session *watchSession, added *wire.Watch) bool {
+	t.removeWatch(session.watches[added.Id])
+	if t.byteCount >= maxWatchBytes || !t.budget.hasRoom() {
 		session.events.RefusedIds = append(session.events.RefusedIds, added.Id)
-		return
+		return false
 	}
-	watched := l.watches.findOrAddRange(string(added.Range.GetStart()), cmp.Or(string(added.Range.GetEnd()), unboundedEnd))
-	l.watches.addedCount++
-	w := &watch{id: added.Id, order: l.watches.addedCount, kind: added.Kind, afterTS: added.AfterTs, clockOrigin: time.Duration(added.ClockOrigin), session: session, watched: watched}
+	watched := t.findOrAddRange(string(added.Range.GetStart()), cmp.Or(string(added.Range.GetEnd()), unboundedEnd))
+	t.addedCount++
+	w := &watch{id: added.Id, order: t.addedCount, kind: added.Kind, afterTS: added.AfterTs, clockOrigin: time.Duration(added.ClockOrigin), session: session, watched: watched}
 	w.element, session.watches[w.id] = watched.waiting[w.kind].PushBack(w), w
 	watched.waitingCount++
-	l.watches.byteCount += w.getSize()
-	l.chargeWatchMemory(w.getSize())
+	t.byteCount += w.getSize()
+	t.budget.charge(w.getSize())
 	if w.kind != wire.WatchKind_WATCH_CHANGE {
-		l.deferOffers(watched)
-		return
+		t.deferOffers(watched)
+		return true
 	}
-	l.fireIfChanged(w, added.Range.GetStart())
+	t.fireIfChanged(w, added.Range.GetStart())
 	if w.element != nil && added.LockDigest != 0 {
 		w.lockDigest = added.LockDigest
-		l.watches.digestChecks.pending.Set(w.order, w)
-		l.checkLockDigests()
+		t.digestChecks.pending.Set(w.order, w)
+		t.checkLockDigests()
 	}
-}
-
-func (l *leader) hasWatchMemory() bool {
-	budgets := l.config.Budgets
-	return 2*budgets.limit-budgets.freeWatchBytes.Load() < heaplimit.ScaleLimit(2*budgets.limit)
-}
-
-// chargeWatchMemory adds delta bytes, which may be negative, to the watches and sessions of the node.
-func (l *leader) chargeWatchMemory(delta int) { l.config.Budgets.freeWatchBytes.Add(-int64(delta)) }
-
-// refundWatchMemory returns the memory of all watches and sessions at the end of the term.
-func (l *leader) refundWatchMemory() {
-	l.chargeWatchMemory(-l.watches.byteCount - len(l.watches.sessions)*sessionOverhead)
+	return true
 }
 
 func (w *watch) getSize() int { return watchOverhead + len(w.watched.start) + len(w.watched.end) }
 
-func (t *watchTable) findOrAddRange(start, end string) *watchedRange {
+func (t *Table) findOrAddRange(start, end string) *watchedRange {
 	watched, exists := t.ranges.Find(start, end)
 	if !exists {
 		watched = &watchedRange{start: start, end: end}
-		_ = t.ranges.Insert(start, end, watched) // Fails only for an empty range, which checkWatches refuses.
+		_ = t.ranges.Insert(start, end, watched) // Fails only for an empty range, which Check refuses.
 	}
 	return watched
 }
 
 // fireIfChanged fires w unless no applied commit above its timestamp has written in its range from
-// start onward. Below the safe point, a deletion may have left no trace. Neither has a write that a recovery has lost.
-func (l *leader) fireIfChanged(w *watch, start []byte) {
-	if w.afterTS >= max(l.state.Watermarks().SafePoint, l.seal.MinStartTs) {
-		key, pause := l.store.FindChange(start, []byte(w.watched.end), w.afterTS)
+// start onward.
+func (t *Table) fireIfChanged(w *watch, start []byte) {
+	if w.afterTS >= t.source.GetHistoryFloor() {
+		key, pause := t.store.FindChange(start, []byte(w.watched.end), w.afterTS)
 		if pause.IsPaused() {
-			l.resumeSearchAfterPause(w.watched, pause, func() {
-				if l.isCurrent() && w.element != nil {
-					l.fireIfChanged(w, pause.GetResume(start))
+			t.resumeSearchAfterPause(w.watched, pause, func() {
+				if !t.isClosed && w.element != nil {
+					t.fireIfChanged(w, pause.GetResume(start))
 				}
 			})
 		} else {
@@ -162,30 +151,30 @@ func (l *leader) fireIfChanged(w *watch, start []byte) {
 			return
 		}
 	}
-	l.fireWatch(w)
-	l.removeWatch(w)
+	t.fireWatch(w)
+	t.removeWatch(w)
 }
 
 // resumeSearchAfterPause calls done once a paused search of watched can continue. The search may outlast its watches, and
 // has copies of the bounds, so it has its own charge.
-func (l *leader) resumeSearchAfterPause(watched *watchedRange, pause mvcc.Pause, done func()) {
+func (t *Table) resumeSearchAfterPause(watched *watchedRange, pause mvcc.Pause, done func()) {
 	size := watchOverhead + 2*(len(watched.start)+len(watched.end))
-	l.chargeWatchMemory(size)
-	l.runRequestAfterPause(pause, nil, func() {
-		l.chargeWatchMemory(-size)
+	t.budget.charge(size)
+	t.source.RunAfterPause(pause, func() {
+		t.budget.charge(-size)
 		done()
 	})
 }
 
-func (l *leader) fireWatch(w *watch) {
-	l.watches.stopWaiting(w)
+func (t *Table) fireWatch(w *watch) {
+	t.stopWaiting(w)
 	if !w.session.hasEvents() {
-		l.deferEvents(w.session)
+		t.deferEvents(w.session)
 	}
 	w.session.events.FiredIds = append(w.session.events.FiredIds, w.id)
 }
 
-func (t *watchTable) stopWaiting(w *watch) {
+func (t *Table) stopWaiting(w *watch) {
 	w.watched.waiting[w.kind].Remove(w.element)
 	w.element = nil
 	t.digestChecks.pending.Delete(w.order)
@@ -196,58 +185,59 @@ func (t *watchTable) stopWaiting(w *watch) {
 }
 
 // removeWatch ends w, which may be nil, and passes on the entry that it was offered.
-func (l *leader) removeWatch(w *watch) {
+func (t *Table) removeWatch(w *watch) {
 	if w == nil {
 		return
 	}
 	delete(w.session.watches, w.id)
-	l.watches.byteCount -= w.getSize()
-	l.chargeWatchMemory(-w.getSize())
+	t.byteCount -= w.getSize()
+	t.budget.charge(-w.getSize())
 	if w.element != nil {
-		l.watches.stopWaiting(w)
+		t.stopWaiting(w)
 	} else if w.offeredKey != "" {
-		l.watches.offers.Delete(w.offeredKey)
-		l.notifyWatches(w.offeredKey, 0)
+		t.offers.Delete(w.offeredKey)
+		t.NotifyKey(w.offeredKey, 0)
 	}
 }
 
-// notifyDecision reports the outcome of txn to the watches of its keys. commitTS is 0 after an abort.
+// NotifyDecision reports the outcome of a transaction to the watches of its mutations. commitTS is 0 after an abort.
+// isReleased means that an earlier call has reported it.
 // A commit that no read can have seen yet fires them all, because its prewrite may have preceded a watch
 // and allowed a timestamp below that watch's.
-func (l *leader) notifyDecision(txn *preparedTxn, commitTS keyspace.Timestamp) {
-	if l.watches.byteCount == 0 {
+func (t *Table) NotifyDecision(mutations []*wire.Mutation, commitTS keyspace.Timestamp, isReleased bool) {
+	if t.byteCount == 0 {
 		return
 	}
-	if commitTS != 0 && txn.Release() == nil {
+	if commitTS != 0 && !isReleased {
 		commitTS = math.MaxUint64
 	}
-	for _, mutation := range txn.Prewrite.Mutations {
+	for _, mutation := range mutations {
 		key := keyspace.AliasKey(mutation.Key)
 		if commitTS != 0 && mutation.Operation == wire.Operation_DELETE {
-			l.removeWatch(l.watches.getOffer(key))
+			t.removeWatch(t.getOffer(key))
 		}
-		l.notifyWatches(key, commitTS)
+		t.NotifyKey(key, commitTS)
 	}
 }
 
-// notifyWatches reports that key may have become free, and was written at commitTS unless that is 0.
-func (l *leader) notifyWatches(key string, commitTS keyspace.Timestamp) {
-	if l.watches.byteCount == 0 {
+// NotifyKey reports that key may have become free, and was written at commitTS unless that is 0.
+func (t *Table) NotifyKey(key string, commitTS keyspace.Timestamp) {
+	if t.byteCount == 0 {
 		return
 	}
-	for watched := range l.watches.iterateRanges(key) {
-		l.deferOffers(watched)
+	for watched := range t.iterateRanges(key) {
+		t.deferOffers(watched)
 		for w := range watched.iterateWaiting(wire.WatchKind_WATCH_CHANGE) {
 			if commitTS > w.afterTS {
-				l.fireWatch(w)
-				l.removeWatch(w)
+				t.fireWatch(w)
+				t.removeWatch(w)
 			}
 		}
 	}
 }
 
 // iterateRanges yields the ranges that contain key. The consumer may remove any watch.
-func (t *watchTable) iterateRanges(key string) iter.Seq[*watchedRange] {
+func (t *Table) iterateRanges(key string) iter.Seq[*watchedRange] {
 	return func(yield func(*watchedRange) bool) {
 		ranges, _ := t.ranges.AllIntersections(key, key)
 		for _, watched := range ranges {

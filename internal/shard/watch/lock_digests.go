@@ -1,12 +1,9 @@
-package shard
+package watch
 
 import (
 	"time"
 
 	"github.com/tidwall/btree"
-
-	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
@@ -14,12 +11,6 @@ const (
 	maxDigestVisitCount = 32 << 10
 	digestCheckPause    = time.Millisecond
 )
-
-// hashLockHolders returns wire.ReadResponse.LockDigest for keyRange and ts.
-func (l *leader) hashLockHolders(keyRange *wire.KeyRange, ts keyspace.Timestamp) uint64 {
-	holders, _ := l.locks.FindHolders(string(keyRange.GetStart()), string(keyRange.GetEnd()))
-	return holders.GetDigest(ts)
-}
 
 // digestCheckQueue holds the waiting watches whose lockDigest is not checked yet. A late check misses no
 // commit, because a decided transaction does not become a holder again.
@@ -30,24 +21,24 @@ type digestCheckQueue struct {
 }
 
 // checkLockDigests fires each pending watch whose digest has changed.
-func (l *leader) checkLockDigests() {
-	queue := &l.watches.digestChecks
+func (t *Table) checkLockDigests() {
+	queue := &t.digestChecks
 	for queue.pending.Len() > 0 && queue.visitCount < maxDigestVisitCount {
 		_, w, _ := queue.pending.PopMin()
-		holders, visitCount := l.locks.FindHolders(w.watched.start, w.watched.end)
+		digest, visitCount := t.source.HashLockHolders(w.watched.start, w.watched.end, w.afterTS)
 		queue.visitCount += visitCount
-		if holders.GetDigest(w.afterTS) == w.lockDigest {
+		if digest == w.lockDigest {
 			w.lockDigest = 0
 		} else {
-			l.fireWatch(w)
-			l.removeWatch(w)
+			t.fireWatch(w)
+			t.removeWatch(w)
 		}
 	}
 	if queue.pending.Len() > 0 && !queue.isPaused {
 		queue.isPaused = true
-		l.config.Loop.After(digestCheckPause, func() {
-			if queue.isPaused, queue.visitCount = false, 0; l.isCurrent() {
-				l.checkLockDigests()
+		t.loop.After(digestCheckPause, func() {
+			if queue.isPaused, queue.visitCount = false, 0; !t.isClosed {
+				t.checkLockDigests()
 			}
 		})
 	}

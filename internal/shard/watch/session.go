@@ -1,6 +1,7 @@
-package shard
+package watch
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -12,7 +13,7 @@ import (
 const (
 	// sessionTimeout is how long a session outlives the answer to its last poll. It equals the time for
 	// which an offer lasts, so a client that has died delays an entry once, however many watches it has.
-	sessionTimeout  = reservationTimeout
+	sessionTimeout  = OfferTimeout
 	maxSessionCount = 64 << 10
 	// sessionOverhead is about the size of a session with its poll and timers, without the watches.
 	sessionOverhead = 512
@@ -28,40 +29,48 @@ type watchSession struct {
 	timerCount   int                // Only the latest timer acts.
 }
 
-func (l *leader) handleWatch(r request, received *wire.WatchRequest) {
-	session := l.watches.sessions[received.SessionId]
+// The errors of HandlePoll.
+var (
+	ErrSequenceGap     = errors.New("earlier requests of the session are missing")
+	ErrTooManySessions = errors.New("the table has no memory for another session")
+)
+
+// HandlePoll serves received, the body of call, and returns the number of watches that it has refused. It answers
+// call later, unless it returns an error.
+func (t *Table) HandlePoll(call rpc.Call, received *wire.WatchRequest) (refusedCount int, err error) {
+	session := t.sessions[received.SessionId]
 	switch {
 	case session != nil && received.Sequence <= session.sequence:
-		return // A duplicate, whose first copy gets the answer.
+		return 0, nil // A duplicate, whose first copy gets the answer.
 	case session != nil && received.Sequence == session.sequence+1:
-		l.answerPoll(session)
+		t.answerPoll(session)
 	case session != nil || received.Sequence != 1:
-		l.closeSession(session)
-		r.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "shard %d lacks the requests of watch session %x before %d",
-			l.config.Group, received.SessionId, received.Sequence))
-		return
-	case len(l.watches.sessions) >= maxSessionCount || !l.hasWatchMemory():
-		l.refuseAsOverloaded(r, "watch sessions")
-		return
+		t.closeSession(session)
+		return 0, ErrSequenceGap
+	case len(t.sessions) >= maxSessionCount || !t.budget.hasRoom():
+		return 0, ErrTooManySessions
 	default:
 		session = &watchSession{id: received.SessionId, watches: map[uint64]*watch{}}
-		l.watches.sessions[session.id] = session
-		l.chargeWatchMemory(sessionOverhead)
+		t.sessions[session.id] = session
+		t.budget.charge(sessionOverhead)
 	}
-	session.sequence, session.clockOffset = received.Sequence, time.Duration(received.Clock)-l.config.Loop.Now()
+	session.sequence, session.clockOffset = received.Sequence, time.Duration(received.Clock)-t.loop.Now()
 	// The received request aliases its whole frame.
-	session.poll = rpc.Call{Request: &wire.Request{Id: r.Request.Id}, Responder: r.Responder}
-	l.setSessionTimer(session, rpc.WatchPollTimeout, l.answerPoll)
+	session.poll = rpc.Call{Request: &wire.Request{Id: call.Request.Id}, Responder: call.Responder}
+	t.setSessionTimer(session, rpc.WatchPollTimeout, t.answerPoll)
 	for _, id := range received.RemovedIds {
-		l.removeWatch(session.watches[id])
+		t.removeWatch(session.watches[id])
 	}
 	for _, added := range received.Added {
-		l.addWatch(session, added)
+		if !t.addWatch(session, added) {
+			refusedCount++
+		}
 	}
 	if session.hasEvents() {
-		l.deferEvents(session)
+		t.deferEvents(session)
 	}
-	l.startConfirmation(session, received.IdsToConfirm)
+	t.startConfirmation(session, received.IdsToConfirm)
+	return refusedCount, nil
 }
 
 func (s *watchSession) hasEvents() bool {
@@ -69,52 +78,42 @@ func (s *watchSession) hasEvents() bool {
 }
 
 // deferEvents answers the poll of session with all events of the current batch.
-func (l *leader) deferEvents(session *watchSession) {
-	l.config.Loop.Defer(func() {
-		if l.isCurrent() && session.hasEvents() {
-			l.answerPoll(session)
+func (t *Table) deferEvents(session *watchSession) {
+	t.loop.Defer(func() {
+		if !t.isClosed && session.hasEvents() {
+			t.answerPoll(session)
 		}
 	})
 }
 
 // answerPoll does nothing if no poll is pending. The next one then gets the events.
-func (l *leader) answerPoll(session *watchSession) {
+func (t *Table) answerPoll(session *watchSession) {
 	if session.poll.Request != nil {
 		session.poll.Reply(&wire.Response{Body: &wire.Response_Watch{Watch: &session.events}})
 		session.poll, session.events = rpc.Call{}, wire.WatchResponse{}
-		l.setSessionTimer(session, sessionTimeout, l.closeSession)
+		t.setSessionTimer(session, sessionTimeout, t.closeSession)
 	}
 }
 
 // setSessionTimer replaces the timer of session. Sessions do not use the sweeper, which would keep an
 // idle leader awake.
-func (l *leader) setSessionTimer(session *watchSession, delay time.Duration, expire func(*watchSession)) {
+func (t *Table) setSessionTimer(session *watchSession, delay time.Duration, expire func(*watchSession)) {
 	session.timerCount++
 	timerCount := session.timerCount
-	l.config.Loop.After(delay, func() {
-		if l.isCurrent() && session.timerCount == timerCount && l.watches.sessions[session.id] == session {
+	t.loop.After(delay, func() {
+		if !t.isClosed && session.timerCount == timerCount && t.sessions[session.id] == session {
 			expire(session)
 		}
 	})
 }
 
 // closeSession removes session, which may be nil, with its watches.
-func (l *leader) closeSession(session *watchSession) {
+func (t *Table) closeSession(session *watchSession) {
 	if session != nil {
-		delete(l.watches.sessions, session.id)
-		l.chargeWatchMemory(-sessionOverhead)
+		delete(t.sessions, session.id)
+		t.budget.charge(-sessionOverhead)
 		for _, id := range slices.Sorted(maps.Keys(session.watches)) {
-			l.removeWatch(session.watches[id])
+			t.removeWatch(session.watches[id])
 		}
 	}
-}
-
-// listPolls returns the unanswered polls in a deterministic order.
-func (t *watchTable) listPolls() (polls []request) {
-	for _, id := range slices.Sorted(maps.Keys(t.sessions)) {
-		if poll := t.sessions[id].poll; poll.Request != nil {
-			polls = append(polls, request{Call: poll})
-		}
-	}
-	return polls
 }
