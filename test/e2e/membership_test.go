@@ -82,7 +82,7 @@ func TestNodeJoinsAndAnotherLeavesUnderLoad(t *testing.T) {
 	})
 
 	require.Equal(t, "node 1 is drained\n", cli.requireSuccess("node", "drain", "1"))
-	require.Regexp(t, `live, draining +0 +0\n`, cli.requireSuccess("status"))
+	require.Regexp(t, `live, draining +0 +0 `, cli.requireSuccess("status"))
 	require.NoError(t, cluster.Kill(0))
 	cli.requireSuccess("node", "remove", cluster.Endpoints()[0])
 	require.Empty(t, waitForReplicaCounts(t, client, 4, 4, 4).Problems)
