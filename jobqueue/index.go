@@ -57,7 +57,7 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		}
 		start = append(lastKey, 0) //nolint:gocritic // The successor of lastKey.
 	}
-	return nil, filter.head.resumeKey != nil, nil
+	return nil, filter.mayHideJob(), nil
 }
 
 // listRecordKeys appends the keys that decide whether entry is valid. The record of a Finished or

@@ -72,18 +72,28 @@ type outageFilter struct {
 	head        passedHead
 	passedCount int
 	hasAccepted bool
+
+	initialUnresolvedCount int
 }
 
 // startOutageFilter also returns the key at which the scan of the partition prefix starts.
 func (q *Queue) startOutageFilter(txn Txn, prefix []byte) (filter outageFilter, start []byte) {
 	filter = outageFilter{queue: q, txn: getClientTxn(txn), prefix: prefix}
-	if filter.txn != nil && filter.txn.GetClient().MayHaveOutage() {
+	if filter.txn == nil {
+		return filter, prefix
+	}
+	if filter.initialUnresolvedCount = filter.txn.CountUnresolvedPages(); filter.txn.GetClient().MayHaveOutage() {
 		filter.heads = &q.getCluster(getClient(txn)).passedHeads
 		if filter.head = filter.heads.getHead(prefix); filter.head.resumeKey != nil {
 			return filter, filter.head.resumeKey
 		}
 	}
 	return filter, prefix
+}
+
+// mayHideJob reports whether the scan has passed a job, or an entry whose own lock depends on an unavailable shard.
+func (f *outageFilter) mayHideJob() bool {
+	return f.head.resumeKey != nil || f.txn != nil && f.txn.CountUnresolvedPages() > f.initialUnresolvedCount
 }
 
 func (f *outageFilter) isUnavailable(key []byte) bool {

@@ -38,6 +38,13 @@ func (t *Txn) CheckShardsOnFailure(keys iter.Seq[[]byte]) {
 	t.checkedKeys = append(t.checkedKeys, keys)
 }
 
+// CountUnresolvedPages is coordinator.Txn.CountUnresolvedPages.
+func (t *Txn) CountUnresolvedPages() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.CountUnresolvedPages()
+}
+
 // CancelCommitInOutage makes the commit of t end with context.Canceled if the shard of its primary is unavailable.
 // It would otherwise wait for its outcome until that shard returns.
 func (t *Txn) CancelCommitInOutage() {

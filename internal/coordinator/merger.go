@@ -141,5 +141,8 @@ func (m *shardMerger) addPage(p *page) {
 	cursor.entries, cursor.remainder, cursor.lastPageLength = append(cursor.entries, entries...), page.GetRemainder(), len(entries)
 	cursor.pageSize = min(2*cursor.pageSize, maxPageSize)
 	m.isQueued = m.isQueued || page.GetQueued()
+	if page.GetHasUnresolvedLock() {
+		m.txn.queueScans.unresolvedPageCount.Add(1)
+	}
 	m.insert(cursor)
 }

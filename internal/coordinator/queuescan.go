@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -27,7 +28,12 @@ type queueScanTable struct {
 	othersByStart btree.Map[string, *queueScan]
 	// liveKeys holds the keys with a buffered put or add. It is nil until a scan needs it.
 	liveKeys *btree.Set[string]
+
+	unresolvedPageCount atomic.Int32 // A page may arrive after its caller has stopped waiting.
 }
+
+// CountUnresolvedPages returns how many pages of SkipLocked scans may have been empty only because of an outage.
+func (t *Txn) CountUnresolvedPages() int { return int(t.queueScans.unresolvedPageCount.Load()) }
 
 // recordMutation keeps liveKeys current.
 func (q *queueScanTable) recordMutation(mutation *wire.Mutation) {

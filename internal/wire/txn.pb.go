@@ -873,9 +873,11 @@ type ScanResponse struct {
 	// The key of the entry that max_size has excluded, if there is one. It is the first of remainder.
 	NextKey []byte `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// Only with reports_lock: the key whose lock blocks the page. The other fields are then empty.
-	LockedKey     []byte `protobuf:"bytes,6,opt,name=locked_key,json=lockedKey,proto3" json:"locked_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockedKey []byte `protobuf:"bytes,6,opt,name=locked_key,json=lockedKey,proto3" json:"locked_key,omitempty"`
+	// Only for an empty page of skip_locked: the range has a lock whose primary does not answer.
+	HasUnresolvedLock bool `protobuf:"varint,7,opt,name=has_unresolved_lock,json=hasUnresolvedLock,proto3" json:"has_unresolved_lock,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -948,6 +950,13 @@ func (x *ScanResponse) GetLockedKey() []byte {
 		return x.LockedKey
 	}
 	return nil
+}
+
+func (x *ScanResponse) GetHasUnresolvedLock() bool {
+	if x != nil {
+		return x.HasUnresolvedLock
+	}
+	return false
 }
 
 type KeyValue struct {
@@ -2103,7 +2112,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x11needs_first_entry\x18\n" +
 	" \x01(\bR\x0fneedsFirstEntry\x12!\n" +
 	"\freports_lock\x18\v \x01(\bR\vreportsLock\x12\x1a\n" +
-	"\bpriority\x18\f \x01(\x04R\bpriority\"\xfc\x01\n" +
+	"\bpriority\x18\f \x01(\x04R\bpriority\"\xac\x02\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
@@ -2111,7 +2120,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bvalidity\x18\x04 \x01(\v2\x16.primakv.wire.ValidityR\bvalidity\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
-	"locked_key\x18\x06 \x01(\fR\tlockedKey\"2\n" +
+	"locked_key\x18\x06 \x01(\fR\tlockedKey\x12.\n" +
+	"\x13has_unresolved_lock\x18\a \x01(\bR\x11hasUnresolvedLock\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x01\n" +

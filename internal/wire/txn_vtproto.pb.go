@@ -265,6 +265,7 @@ func (m *ScanResponse) CloneVT() *ScanResponse {
 	r.Remainder = m.Remainder.CloneVT()
 	r.Queued = m.Queued
 	r.Validity = m.Validity.CloneVT()
+	r.HasUnresolvedLock = m.HasUnresolvedLock
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*KeyValue, len(rhs))
 		for k, v := range rhs {
@@ -1435,6 +1436,16 @@ func (m *ScanResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnresolvedLock {
+		i--
+		if m.HasUnresolvedLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.LockedKey) > 0 {
 		i -= len(m.LockedKey)
@@ -2778,6 +2789,9 @@ func (m *ScanResponse) SizeVT() (n int) {
 	l = len(m.LockedKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasUnresolvedLock {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4977,6 +4991,26 @@ func (m *ScanResponse) UnmarshalVT(dAtA []byte) error {
 				m.LockedKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnresolvedLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnresolvedLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9313,6 +9347,26 @@ func (m *ScanResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LockedKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnresolvedLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnresolvedLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
