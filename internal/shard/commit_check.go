@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -111,5 +112,5 @@ func (l *leader) listOtherShards(participants []keyspace.GroupID) []keyspace.Gro
 
 func (l *leader) inspectLock(shard keyspace.GroupID, inspect *wire.InspectLockRequest, done func(*wire.Response)) {
 	body := &wire.Request_InspectLock{InspectLock: inspect}
-	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, outcomeTimeout, done)
+	l.config.Caller.Call(&wire.Request{Group: shard, Body: body}, resolver.QueryTimeout, done)
 }

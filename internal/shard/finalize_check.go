@@ -6,6 +6,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -47,8 +48,7 @@ func (l *leader) checkAndDispatchFinalize(r request, finalize *wire.FinalizeRequ
 
 func (l *leader) confirmFinalize(r request, id txnstate.ID) {
 	l.waiterCount++
-	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
-	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, outcomeTimeout, func(response *wire.Response) {
+	l.config.Caller.Call(l.resolver.NewStatusQuery(id), resolver.QueryTimeout, func(response *wire.Response) {
 		l.waiterCount--
 		switch finalize, status := r.Request.GetFinalize(), response.GetStatus(); {
 		case !l.isCurrent():

@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/shard/watch"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -59,7 +60,7 @@ type leader struct {
 	preloads          preloadQueue
 	smallRequestCount int
 	isSweepScheduled  bool
-	primaryLatency    time.Duration // Of the latest answer to a query of resolve.
+	resolver          resolver.Resolver
 }
 
 // StartLeading implements multiraft.StateMachine.
@@ -67,12 +68,13 @@ func (s *Shard) StartLeading() {
 	l := &leader{Shard: s, deciding: map[keyspace.Timestamp][]request{}, activeWaiters: map[*request]struct{}{}}
 	l.intents.conditionKeys = map[string]bool{}
 	l.watches = watch.NewTable(s.config.Loop, s.store, watchSource{l}, s.config.Budgets.watches)
+	l.resolver = resolver.New(s.config.Group, s.config.ShardCount)
 	s.leader = l
 	for _, txn := range s.locks.Txns() {
 		// An earlier leader may have promised any commit timestamp above the start timestamp.
 		l.trackTxn(txn, txn.Prewrite.StartTs+1)
 		txn.Leader.isInherited = true
-		txn.Leader.nextCheckAt, txn.Leader.statusDueAt = 0, 0 // Its Finalize may have gone to the earlier leader.
+		txn.Leader.timer.Expedite() // Its Finalize may have gone to the earlier leader.
 	}
 	// Once the oracle is past all earlier leases, a deposed leader that still serves reads misses no
 	// commit that this leader takes part in.

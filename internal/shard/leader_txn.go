@@ -5,6 +5,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/shard/locktable"
+	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/shard/state"
 )
 
@@ -18,19 +19,13 @@ type (
 // leaderTxnState is what the leader knows of a prepared transaction beyond the replicated record.
 // It is reset at the start of a term, and Apply never decides from it.
 type leaderTxnState struct {
-	expiresAt   time.Duration
-	nextCheckAt time.Duration // When the sweeper next consults the primary.
-	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
-	isResolving bool
+	timer resolver.Timer
+	// isInherited means that an earlier leader applied the prewrite, so its bound may exceed MinCommitTS.
+	isInherited bool
 	isDeciding  bool // A Commit, Abort or Finalize is unapplied. Later ones join waiters.
 	// abortProposedAt is valid if isAborting, which means that the unapplied decision is an Abort.
 	isAborting      bool
 	abortProposedAt time.Duration
-	// The next idle time is due idleInterval after ttlStartedAt. hasIdleTime means that the last one in the log is not 0.
-	ttlStartedAt, idleInterval time.Duration
-	hasIdleTime                bool
-	// isInherited means that an earlier leader applied the prewrite, so its bound may exceed MinCommitTS.
-	isInherited bool
 	// checkedCommitTS is the commit timestamp of the last successful checkLocks.
 	checkedCommitTS keyspace.Timestamp
 	isCheckingLocks bool

@@ -5,6 +5,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/shard/locktable"
+	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func (l *leader) searchLegacyCommit(txn *preparedTxn, shards []keyspace.GroupID,
 		return
 	}
 	l.inspectLock(shards[0], &wire.InspectLockRequest{StartTs: id.StartTS, Primary: id.Primary}, func(response *wire.Response) {
-		l.config.Loop.After(resolveRetryDelay, func() {
+		l.config.Loop.After(resolver.RetryDelay, func() {
 			switch status := response.GetStatus(); {
 			case !l.isCurrent() || l.isClosed() || l.locks.GetTxn(id.StartTS) != txn:
 			case status == nil && response.Error.GetCode() != wire.ErrorCode_WRONG_PRIMARY:

@@ -35,7 +35,7 @@ func TestPrewriteIsReportedOnlyBehindALastingLock(t *testing.T) {
 			h := newBudgetHarness(t)
 			require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
 			h.loop.Advance(scenario.lockAge)
-			h.leader.leader.primaryLatency = scenario.primaryLatency
+			h.leader.leader.resolver.RecordLatency(scenario.primaryLatency)
 			prewrite := newPutPrewrite(holderStartTS, 1)
 			prewrite.StartTs++
 			require.Empty(t, h.exchangeRequest("waiter", &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}))

@@ -64,7 +64,7 @@ func (l *leader) reportLockWaits(holder *preparedTxn) {
 
 // isLasting reports whether holder has been undecided for longer than a commit in progress, at the current load.
 func (l *leader) isLasting(holder *preparedTxn) bool {
-	return holder.Release() == nil && l.config.Loop.Now()-holder.CreatedAt >= lastingLockIntervalCount*l.getStatusInterval()
+	return holder.Release() == nil && l.config.Loop.Now()-holder.CreatedAt >= lastingLockIntervalCount*l.resolver.StatusInterval()
 }
 
 // expireWaiters answers BLOCKED to those of waiters whose deadline has passed.

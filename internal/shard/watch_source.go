@@ -8,6 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/shard/watch"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -76,8 +77,7 @@ func (l watchSource) QueryLockHolders(start, end string, requestedAt time.Durati
 func (l *leader) queryPrimary(txn *preparedTxn) {
 	id, sentAt := txn.ID(), l.config.Loop.Now()
 	txn.Leader.isQueriedForWatch = true
-	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
-	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, outcomeTimeout, func(response *wire.Response) {
+	l.config.Caller.Call(l.resolver.NewStatusQuery(id), resolver.QueryTimeout, func(response *wire.Response) {
 		if !l.isCurrent() || l.locks.GetTxn(id.StartTS) != txn {
 			return
 		}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -24,8 +23,7 @@ func (l *leader) startHolderQuery(r request, mutation *wire.Mutation, holder *pr
 		return true
 	}
 	l.waiterCount++
-	body := &wire.Request_GetStatus{GetStatus: &wire.GetStatusRequest{StartTs: id.StartTS, Primary: id.Primary}}
-	l.config.Caller.Call(&wire.Request{Group: keyspace.LocateKey(id.Primary, l.config.ShardCount), Body: body}, rpc.MaxWait, func(response *wire.Response) {
+	l.config.Caller.Call(l.resolver.NewStatusQuery(id), rpc.MaxWait, func(response *wire.Response) {
 		l.endActiveWait(&r)
 		if l.waiterCount--; !l.isCurrent() {
 			r.Fail(l.newStepDownError())

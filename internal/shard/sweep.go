@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"time"
+)
+
+const (
+	// sweepInterval is the resolution of all the leader's timeouts. An idle leader has no timer.
+	sweepInterval = 10 * time.Millisecond
+	// sweptTxnsPerInterval lengthens the interval, so that sweeps do not add to an overload.
+	sweptTxnsPerInterval = 4096
+)
+
+func (l *leader) scheduleSweep() {
+	if !l.isSweepScheduled {
+		l.isSweepScheduled = true
+		l.config.Loop.After(sweepInterval*time.Duration(1+len(l.locks.Txns())/sweptTxnsPerInterval), l.sweep)
+	}
+}
+
+// sweep resolves the locks that nobody waits for and enforces the other timeouts.
+func (l *leader) sweep() {
+	if !l.isCurrent() {
+		return
+	}
+	for _, txn := range l.locks.Txns() {
+		if len(txn.Leader.waiters) > 0 {
+			l.reportLockWaits(txn)
+			l.lendPriority(txn)
+			l.expireWaiters(&txn.Leader.waiters)
+		}
+		l.resolve(txn)
+	}
+	l.proposeIdleTimes()
+	l.expireWaiters(&l.lease.waiters)
+	l.expireOracleWaiters(&l.oracle.checking)
+	l.expireOracleWaiters(&l.oracle.arrived)
+	l.expireWaiters(&l.intents.waiters)
+	l.sweepQueue()
+	l.expireReservations()
+	l.sweepRepeats()
+	l.recountWaiters()
+	if l.proposals.queuedCount > 0 {
+		l.config.Replica.RequestProposal()
+	}
+	l.isSweepScheduled = false
+	if len(l.locks.Txns())+l.waiterCount+len(l.activeWaiters)+l.queue.Len()+len(l.reservations.byExpiry) > 0 {
+		l.scheduleSweep()
+	}
+}
