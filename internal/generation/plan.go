@@ -60,7 +60,7 @@ func (p *Plan) ListRestarts(nodeID uint32) []*wire.GroupRestart {
 }
 
 // PlanGroup takes the surviving logs of one group, at least one. It reports whether the restart keeps every committed
-// entry, provided that each disk without HasLostState has all that it has acknowledged.
+// entry, provided that each disk has all that it has acknowledged unless its HasLostState or any Replicated shows otherwise.
 func PlanGroup(logs []*wire.ReplicaLog) (restart *wire.GroupRestart, isLossless bool) {
 	committed := slices.MaxFunc(logs, func(a, b *wire.ReplicaLog) int { return comparePositions(a.Committed, b.Committed) }).Committed
 	// After the loss of a quorum, the log that ends last may be a deposed leader's, and lack an entry that another knows to be committed.
@@ -74,7 +74,8 @@ func PlanGroup(logs []*wire.ReplicaLog) (restart *wire.GroupRestart, isLossless 
 		if log == source || slices.Contains(source.Members, log.ReplicaId) && !lacksEntry(source, log.Committed) {
 			restart.Voters = append(restart.Voters, log.ReplicaId)
 		}
-		if !log.HasLostState {
+		isStale := slices.ContainsFunc(logs, func(other *wire.ReplicaLog) bool { return comparePositions(log.Last, other.Replicated) < 0 })
+		if !log.HasLostState && !isStale {
 			intactIDs = append(intactIDs, log.ReplicaId)
 		}
 	}
@@ -99,7 +100,7 @@ func placeGroup(previous []uint32, restart *wire.GroupRestart, survivorIDs []uin
 }
 
 func comparePositions(a, b *wire.LogPosition) int {
-	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
 }
 
 // lacksEntry reports whether log ends before position, or has another entry there. Of a truncated entry, it knows only an upper bound of the term.

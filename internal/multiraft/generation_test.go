@@ -130,7 +130,7 @@ func TestRecoveryOfCurrentDisksLosesNothingUnderRandomFaults(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, seed, smallTiming, 5, threeNodes, []uint32{3, 4, 5}, []uint32{2, 1, 3, 4, 5})
 			c.lossRate = c.Rand().Float64() / 20
-			for range 15 {
+			for range 30 {
 				c.injectFault()
 				c.runLoad(c.drawDelay(4 * time.Second))
 				for _, node := range c.nodes {

@@ -184,7 +184,7 @@ func (r *replica) tickLeader() {
 		r.tickOutgoingSnapshot(p)
 		r.repairPeer(p)
 	}
-	if !slices.ContainsFunc(l.peers, func(p *peer) bool { return p.stableTicks == 0 }) {
+	if r.getProgress(r.id).Match >= l.lastTickCommit && !slices.ContainsFunc(l.peers, func(p *peer) bool { return p.stableTicks == 0 }) {
 		r.recovery.RecordReplication(recovery.Position{Term: r.store.termAt(l.lastTickCommit), Index: l.lastTickCommit})
 	}
 	r.tickCommitWait()

@@ -62,6 +62,9 @@ func (r *replica) handleReady(ready raft.Ready) {
 // writeRecord appends the hard state and entries to the write-ahead log. The worker's next batch
 // starts the sync.
 func (r *replica) writeRecord(entries []*raftpb.Entry) wal.Position {
+	if fence := &r.store.fence; fence.NodeFences != nil && fence.Position == r.recovery.GetReplicatedPosition() {
+		fence.NodeFences = nil // saveFence writes no record for this change.
+	}
 	record := r.store.makeRecord(entries)
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]

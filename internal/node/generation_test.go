@@ -196,7 +196,7 @@ func TestAcceptedLossStaysInTheStatusAndOnTheRetiredDisk(t *testing.T) {
 
 // Only the dead node 3 has the latest value: node 1 lags, and node 2 has returned to a copy of its disk.
 func TestRecoverCountsNoStaleDisk(t *testing.T) {
-	for _, evidence := range []string{"restart marker", "replica ID"} {
+	for _, evidence := range []string{"restart marker", "replica ID", "later restart"} {
 		t.Run(evidence, func(t *testing.T) {
 			marker := make(recovery.Marker, 2)
 			c := startCluster(t, 3, 1, Config{OpenMarker: func(_ string, nodeID uint32, _ int) recovery.Marker {
@@ -206,9 +206,17 @@ func TestRecoverCountsNoStaleDisk(t *testing.T) {
 				return nil
 			}})
 			staleCopy := c.copyDisk(2)
-			if evidence == "replica ID" {
+			switch evidence {
+			case "replica ID":
 				c.startEmptyNode(2, 1)
 				c.waitUntilReady()
+			case "later restart": // As after a move to another host, on whose former host the copy has remained.
+				c.restartNode(2)
+				c.waitUntilReady()
+				for range 2 {
+					c.writeValue("old")
+					c.scheduler.Advance(time.Second)
+				}
 			}
 			c.stopNode(1)
 			c.writeValue("new")

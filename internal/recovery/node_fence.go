@@ -85,11 +85,16 @@ func (s *State) raiseElectionFence(votes messageList, term uint64) {
 }
 
 // RecordReplication reports that all members have reached position. If that includes the fence, it applies to all
-// nodes from now on, which keeps messages short.
+// nodes from now on, which keeps messages short and lets `recover` detect a disk from before the fence.
 func (s *State) RecordReplication(position Position) {
 	if !position.IsBefore(s.fence) {
 		s.raiseNodeFence(allNodes, s.fence)
 	}
+}
+
+// GetReplicatedPosition returns the fence that applies to all nodes, which every member has therefore acknowledged.
+func (s *State) GetReplicatedPosition() Position {
+	return getNodeFence(s.nodeFences, s.fence, allNodes)
 }
 
 // RecordElection trusts the leader of term, unless a later term has fenced it.

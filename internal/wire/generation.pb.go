@@ -144,7 +144,9 @@ type ReplicaLog struct {
 	// The replica IDs of the voters and learners at last.
 	Members []uint64 `protobuf:"varint,7,rep,packed,name=members,proto3" json:"members,omitempty"`
 	// The disk is known to lack entries that the replica has acknowledged.
-	HasLostState  bool `protobuf:"varint,8,opt,name=has_lost_state,json=hasLostState,proto3" json:"has_lost_state,omitempty"`
+	HasLostState bool `protobuf:"varint,8,opt,name=has_lost_state,json=hasLostState,proto3" json:"has_lost_state,omitempty"`
+	// A position that every member has acknowledged. The log of a member that ends before it is a stale copy.
+	Replicated    *LogPosition `protobuf:"bytes,9,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *ReplicaLog) GetHasLostState() bool {
 		return x.HasLostState
 	}
 	return false
+}
+
+func (x *ReplicaLog) GetReplicated() *LogPosition {
+	if x != nil {
+		return x.Replicated
+	}
+	return nil
 }
 
 type LogPosition struct {
@@ -764,7 +773,7 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\rFreezeRequest\x129\n" +
 	"\apromise\x18\x01 \x01(\v2\x1f.primakv.wire.GenerationPromiseR\apromise\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\x06R\tprocessId\"\xdc\x02\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\"\x97\x03\n" +
 	"\n" +
 	"ReplicaLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -777,7 +786,10 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\n" +
 	"voter_sets\x18\x06 \x03(\v2\x16.primakv.wire.VoterSetR\tvoterSets\x12\x18\n" +
 	"\amembers\x18\a \x03(\x04R\amembers\x12$\n" +
-	"\x0ehas_lost_state\x18\b \x01(\bR\fhasLostState\"7\n" +
+	"\x0ehas_lost_state\x18\b \x01(\bR\fhasLostState\x129\n" +
+	"\n" +
+	"replicated\x18\t \x01(\v2\x19.primakv.wire.LogPositionR\n" +
+	"replicated\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"+\n" +
@@ -849,15 +861,16 @@ var file_wire_generation_proto_depIdxs = []int32{
 	3,  // 2: primakv.wire.ReplicaLog.committed:type_name -> primakv.wire.LogPosition
 	3,  // 3: primakv.wire.ReplicaLog.last:type_name -> primakv.wire.LogPosition
 	4,  // 4: primakv.wire.ReplicaLog.voter_sets:type_name -> primakv.wire.VoterSet
-	8,  // 5: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
-	9,  // 6: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
-	11, // 7: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
-	8,  // 8: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 5: primakv.wire.ReplicaLog.replicated:type_name -> primakv.wire.LogPosition
+	8,  // 6: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
+	9,  // 7: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
+	11, // 8: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
+	8,  // 9: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_generation_proto_init() }
