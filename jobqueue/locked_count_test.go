@@ -73,7 +73,7 @@ func testJobLifeCycleWithLockedCount(ctx context.Context, f fixture, workerParti
 	}))
 	require.NoError(f, holder.Rollback(ctx))
 
-	require.GreaterOrEqual(f, f.readPartitionCount(), uint8(4)) // The worker may have stored its own count by now.
+	require.Contains(f, []int{4, max(4, workerPartitionCount)}, int(f.readPartitionCount())) // The worker may have stored its own count by now.
 	require.NoError(f, f.client.View(ctx, func(txn *primakv.Txn) error {
 		_, err := txn.Get(ctx, []byte(f.prefix+"}{c7:"+tenant+"}r"))
 		require.ErrorIs(f, err, primakv.ErrNotFound, "no counter is in a partition above the count that was stored at its write")

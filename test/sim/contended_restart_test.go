@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// openLoop starts 200 calls of Update per second, with a timeout of 2 s. Each rewrites 1 to 3 of 16 keys.
+type openLoop struct {
+	*client
+	latencies    []time.Duration
+	failureCount int
+}
+
+func (l *openLoop) startCall() {
+	call, startedAt := &contender{client: l.client, timeout: 2 * time.Second}, l.scheduler.Now()
+	for _, index := range l.Rand().Perm(16)[:1+l.Rand().IntN(3)] {
+		call.keys = append(call.keys, fmt.Append(nil, "list/", index))
+	}
+	call.runCall(func() {
+		l.latencies = append(l.latencies, l.scheduler.Now()-startedAt)
+		l.failureCount += call.failureCount
+	})
+	l.schedule(5*time.Millisecond, l.startCall)
+}
+
+func TestRollingRestartFailsNoContendedTransaction(t *testing.T) {
+	for _, syncLatency := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
+		t.Run(syncLatency.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startContentionCluster(t)
+			s.settings.syncLatency = syncLatency
+			load := &openLoop{client: s.startClientWithShare(neverDelegate)}
+			load.startCall()
+			for _, m := range slices.Concat(s.machines, s.machines) {
+				restart := s.restartGracefully(m)
+				require.True(t, s.scheduler.AdvanceUntil(recoveryTimeout, func() bool { return m.endpoint.isDead }))
+				s.scheduler.Advance(500 * time.Millisecond)
+				restart()
+				require.True(t, s.scheduler.AdvanceUntil(recoveryTimeout, func() bool { return m.node.GetStatus().IsReady }))
+			}
+			s.scheduler.Advance(3 * time.Second)
+			slices.Sort(load.latencies)
+			count := len(load.latencies)
+			t.Logf("%d calls, %d failed: p50 %v, p99 %v, maximum %v", count, load.failureCount, load.latencies[count/2], load.latencies[count*99/100], load.latencies[count-1])
+			require.Greater(t, count, 1000)
+			require.Zero(t, load.failureCount)
+		})
+	}
+}
