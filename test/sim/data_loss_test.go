@@ -230,5 +230,10 @@ func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
 	s.scheduler.Advance(30 * time.Second)
 	_, err = s.recoverCluster(generation.Config{})
 	require.NoError(t, err, s.describeReplicas())
-	require.NoError(t, s.commitFinalTxn())
+	startedAt := s.scheduler.Now()
+	if err = s.commitFinalTxn(); errors.Is(err, coordinator.ErrTxnTooOld) {
+		require.Greater(t, s.scheduler.Now()-startedAt, s.settings.versionRetention)
+		err = s.commitFinalTxn()
+	}
+	require.NoError(t, err)
 }
