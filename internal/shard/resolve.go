@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -80,6 +82,14 @@ func (l *leader) resolve(txn *preparedTxn) {
 		if l.isCurrent() && l.locks.GetTxn(startTS) == txn {
 			l.completeResolution(txn, response)
 		}
+	})
+}
+
+// hasUnresolvedLock returns wire.ScanResponse.HasUnresolvedLock for keyRange.
+func (l *leader) hasUnresolvedLock(keyRange *wire.KeyRange) bool {
+	return slices.ContainsFunc(l.unresolvedTxns, func(startTS keyspace.Timestamp) bool {
+		txn := l.locks.GetTxn(startTS)
+		return txn != nil && locktable.HasMutationInRange(txn.Prewrite.Mutations, keyRange.GetStart(), keyRange.GetEnd())
 	})
 }
 

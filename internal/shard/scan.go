@@ -78,6 +78,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	l.counters.Scans++
 	response := &wire.ScanResponse{Entries: entries, Remainder: remainder, NextKey: nextKey}
 	if scan.SkipLocked {
+		response.HasUnresolvedLock = len(entries) == 0 && l.hasUnresolvedLock(scan.Range)
 		response.Validity = l.startValidity(scan.SinceTs, scan.ts)
 		for _, entry := range entries {
 			l.includeKey(response.Validity, entry.Key)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -73,4 +74,43 @@ func TestClaimFailsIfAnOutageHidesAllDueJobs(t *testing.T) {
 	for range 5 { // The first may pass the jobs, and the others start behind them.
 		requireUnavailableClaim(t, outage.Queue, outage.client, queueTenant, time.Now())
 	}
+}
+
+func TestClaimFailsIfTheReadyEntryIsLockedFromAnUnavailableShard(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
+	ctx, queue := newContext(t), sharedQueue{newPartitionedQueue(t, queueTenant, 1), t, openClient(t, cluster.Endpoints())}
+	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}")
+	primary := "primary"
+	for isAvailable(primary) {
+		primary += "+"
+	}
+	queue.requireCommit(func(txn *primakv.Txn) error {
+		_, err := queue.Enqueue(ctx, txn, jobqueue.Job{ID: jobqueue.NewID(), Tenant: queueTenant})
+		return err
+	})
+	require.NoError(t, queue.Migrate(ctx, queue.client)) // Without its marker, an empty claim needs all shards.
+	beginClaim := func(options ...primakv.TxnOption) (*primakv.Txn, error) {
+		txn, err := queue.client.Begin(ctx, options...)
+		require.NoError(t, err)
+		_, _, err = queue.Claim(ctx, txn, queueTenant, 0, time.Now())
+		return txn, err
+	}
+	holder, err := beginClaim(primakv.WithPrimary([]byte(primary)))
+	require.NoError(t, err)
+	_, err = holder.Prepare(ctx)
+	require.NoError(t, err)
+	_, err = beginClaim()
+	require.ErrorIs(t, err, jobqueue.ErrEmpty, "a live claim is no outage")
+
+	killNodes(t, cluster, nodeIndexes)
+	waitUntil(t, "Claim reports the outage", func() bool {
+		txn, claimErr := beginClaim()
+		require.NoError(t, txn.Rollback(ctx))
+		err = claimErr
+		return !errors.Is(err, jobqueue.ErrEmpty)
+	})
+	require.ErrorIs(t, err, primakv.ErrUnavailable)
+	require.ErrorContains(t, err, "need a shard that does not answer")
 }

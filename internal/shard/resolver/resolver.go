@@ -63,7 +63,9 @@ func (r *Resolver) NewStatusQuery(id txnstate.ID) *wire.Request {
 // or nil if the primary is on this shard. After a request for another shard, timer is not due until CompleteQuery.
 func (r *Resolver) StartQuery(timer *Timer, prewrite *wire.PrewriteRequest, now time.Duration) *wire.Request {
 	group := keyspace.LocateKey(prewrite.Primary, r.shardCount)
-	timer.isResolving = group != r.group
+	if timer.isResolving = group != r.group; timer.isResolving && timer.unansweredSince == 0 {
+		timer.unansweredSince = now
+	}
 	switch {
 	case timer.IsExpired(now):
 		participants := slices.Clone(prewrite.Participants) // The request may outlive prewrite.
@@ -81,6 +83,9 @@ func (r *Resolver) StartQuery(timer *Timer, prewrite *wire.PrewriteRequest, now 
 // isOrphan means that the primary has collected the outcome. The caller must then confirm its leadership
 // before it uses finalize, and timer is not due until Timer.Resume.
 func (r *Resolver) CompleteQuery(timer *Timer, prewrite *wire.PrewriteRequest, response *wire.Response, now time.Duration) (finalize *wire.FinalizeRequest, isOrphan bool) {
+	if response.Error == nil {
+		timer.unansweredSince = 0
+	}
 	timer.isResolving, timer.statusDueAt = false, now+r.StatusInterval()
 	timer.nextCheckAt = max(now+RetryDelay, min(timer.expiresAt, timer.statusDueAt))
 	finalize = &wire.FinalizeRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, State: wire.TxnState_ABORTED}
