@@ -37,7 +37,10 @@ func (l *leader) handleGetTimestamps(call rpc.Call, request *wire.GetTimestampsR
 
 // updateRecovery changes the map together with the reports, so that the caller waits for their commit.
 func (l *leader) updateRecovery(update *wire.RecoveryUpdate) *wire.Error {
-	if update.GetGeneration() != l.latestMap.Generation {
+	if update.GetGeneration() > l.latestMap.Generation { // This leader is retired.
+		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the metadata leader has generation %d, expected %d", l.latestMap.Generation, update.Generation)
+	}
+	if update.GetGeneration() < l.latestMap.Generation {
 		return rpc.Errorf(wire.ErrorCode_CONFLICT, "another `primakv recover` has replaced generation %d with %d", update.GetGeneration(), l.latestMap.Generation)
 	}
 	isPending := l.latestMap.PendingRecovery != nil

@@ -15,7 +15,8 @@ import (
 func (r *replica) campaign() {
 	r.resetElectionTimer()
 	r.timer.mayWithdraw, r.timer.hasWithdrawn = false, false
-	if r.isVoter(r.id) && !r.worker.isShuttingDown && !r.worker.isFrozen && r.hasReachedGeneration() && !r.isInstallingSnapshot() {
+	isDeferred := r.worker.config.IsCampaignDeferred != nil && r.worker.config.IsCampaignDeferred(r.group)
+	if r.isVoter(r.id) && !isDeferred && !r.worker.isShuttingDown && !r.worker.isFrozen && r.hasReachedGeneration() && !r.isInstallingSnapshot() {
 		r.recovery.BeginCampaign()
 		r.startRaftCampaign(r.raft.Campaign)
 	}

@@ -1,21 +1,15 @@
 package node
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
-
-// ErrRetired reports a data directory without which the cluster has been recovered.
-var ErrRetired = errors.New("this data directory is retired")
 
 // recoveryParticipant is what a process remembers of the runs of package generation. Its promises are in the identity.
 type recoveryParticipant struct {
@@ -159,27 +153,5 @@ func (n *Node) isValidStart(request *wire.StartGenerationRequest) bool {
 	return placement.FindNode(next, n.identity.record.NodeId).GetAddress() == n.config.Address && !slices.ContainsFunc(request.Restarts, func(restart *wire.GroupRestart) bool {
 		hasLog := slices.ContainsFunc(n.participant.frozenLogs, func(log *wire.ReplicaLog) bool { return log.Group == restart.Group })
 		return int(restart.Group) >= len(next.Groups) || hasLog == restart.IsEmpty || !slices.Contains(restart.Voters, restart.SourceReplicaId)
-	})
-}
-
-// retireIfExcluded takes a map of another generation. A node that has promised it waits for the run, or for the next.
-// One without data, which was joining during the recovery, has nothing to retire.
-func (n *Node) retireIfExcluded(clusterMap *wire.ClusterMap) {
-	host, record := n.host.Load(), n.identity.record
-	if n.participant.isStarting || clusterMap.Generation <= record.ClusterMap.Generation || generation.IsAwaitedBy(clusterMap, record.Promises) {
-		return
-	}
-	n.participant.isStarting = true
-	host.Freeze()
-	n.inspect(host, func(inspection *wire.NodeInspection) {
-		switch {
-		case len(inspection.Logs) > 0:
-			n.config.OnFailure(fmt.Errorf("%w: `primakv recover` has continued cluster %s without it; it keeps its data, which may include writes that the cluster has lost; "+
-				"to add the node again, start it on an empty directory with --join", ErrRetired, clusterMap.ClusterId))
-		case placement.FindAddress(clusterMap, n.config.Address).GetId() == record.NodeId:
-			n.startGeneration(host, clusterMap, nil, func() {})
-		default:
-			n.eraseIdentity()
-		}
 	})
 }

@@ -50,6 +50,8 @@ type Node struct {
 	isShuttingDown atomic.Bool
 	// directoryVersion is wire.NodeVersion.DirectoryVersion.
 	directoryVersion atomic.Uint32
+	// pendingGenerationChecks is positive from a restart until the requests of checkGeneration have ended.
+	pendingGenerationChecks atomic.Int32
 
 	delegateWorker delegateWorker
 
@@ -99,6 +101,7 @@ func Start(config Config) (*Node, error) {
 		n.identity.joinedClusterID.Store(&config.ClusterID)
 	}
 	if record.Phase == wire.InitPhase_PHASE_INITIALIZED {
+		n.pendingGenerationChecks.Store(1)
 		n.publishClusterMap(record.ClusterMap)
 		if err := n.openHost(record); err != nil {
 			return nil, err
@@ -142,6 +145,7 @@ func (n *Node) resume() {
 	case wire.InitPhase_PHASE_INITIALIZED:
 		n.reportSoon()
 		n.checkDirectory()
+		n.checkGeneration()
 	case wire.InitPhase_PHASE_BOOTSTRAPPING:
 		n.bootstrap()
 	default:
@@ -159,6 +163,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
+		IsCampaignDeferred: n.isCampaignDeferred,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,
@@ -181,7 +186,7 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 		Loop: loop, Space: space, Replica: replica, Signer: &n.signer, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
 		Versions: n.config.Upgrade.Versions, GetVersionMismatch: n.config.Upgrade.GetVersionMismatch,
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
-		ProbeNode:    n.announceTo, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
+		ProbeNode:    n.probeSilentNode, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}
 }
 

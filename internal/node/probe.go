@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/placement"
-	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -55,7 +54,7 @@ func (n *Node) handleProbe(call rpc.Call, probe *wire.ProbeRequest) {
 		n.probePeer(senderAddress)
 	case n.host.Load() != nil && placement.FindAddress(n.ClusterMap(), senderAddress) == nil:
 		// A node on a stale copy may know no current member.
-		n.router.CallNode(senderAddress, router.NewMapRequest(), joinTimeout, func(response *wire.Response) { n.updateClusterMap(response.GetClusterMap()) })
+		n.fetchClusterMap(senderAddress, joinTimeout, func() {})
 	}
 }
 

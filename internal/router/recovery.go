@@ -31,4 +31,15 @@ func (r *Router) ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wi
 }
 
 // SetNodeGeneration makes the router a node's, which gets no timestamp from the oracle of another generation.
-func (r *Router) SetNodeGeneration(generation uint64) { r.timestamps.nodeGeneration = &generation }
+// The callers of requests that name an earlier one get new requests.
+func (r *Router) SetNodeGeneration(generation uint64) {
+	batcher := &r.timestamps
+	if previous := batcher.nodeGeneration; previous != nil && *previous != generation {
+		for _, batch := range batcher.inFlight {
+			batcher.queued, batch.waiters = append(batcher.queued, batch.waiters...), nil
+		}
+		batcher.inFlight = nil
+		r.deferTimestampFlush()
+	}
+	batcher.nodeGeneration = &generation
+}

@@ -50,7 +50,7 @@ func (r *Router) IgnoreRestore() { r.timestamps.ignoresRestore = true }
 
 // GetTimestamp implements rpc.Caller.
 func (r *Router) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
-	if len(r.timestamps.queued) == maxCalls {
+	if len(r.timestamps.queued) >= maxCalls {
 		failure := rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d callers are already waiting for a timestamp", maxCalls)
 		r.loop.Defer(func() { done(0, failure) })
 		return
@@ -91,8 +91,7 @@ func (r *Router) requestTimestamps(batch *timestampBatch) {
 		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)
 	}
 	r.callOracle(body, timeout, func(response *wire.Response) {
-		index := slices.Index(r.timestamps.inFlight, batch)
-		r.timestamps.inFlight = slices.Delete(r.timestamps.inFlight, index, index+1)
+		r.timestamps.inFlight = slices.DeleteFunc(r.timestamps.inFlight, func(other *timestampBatch) bool { return other == batch })
 		r.deferTimestampFlush()
 		first, failure := r.ReadTimestamp(response)
 		batch.complete(first, failure, body.Above)
