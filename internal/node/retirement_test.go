@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // startClusterWithRetiredMajority returns a cluster that node 1 has continued alone. Nodes 2 and 3 are stopped. They
@@ -107,4 +109,36 @@ func TestNodeGetsTheTimestampsThatItRequestedBeforeARecovery(t *testing.T) {
 	require.NoError(t, c.tryRecover(3))
 	c.scheduler.Advance(time.Second)
 	require.Equal(t, 3, issuedCount)
+}
+
+func TestLostMajorityThatReachesNoSurvivorServesNothing(t *testing.T) {
+	c := startClusterWithRetiredMajority(t)
+	c.writeValue("new")
+	c.stopNode(1)
+	c.restartNode(2)
+	c.restartNode(3)
+	c.client = c.newClient()
+	var violation error
+	if c.callLeader(newTimestampRequest()).Error == nil && c.prewriteValue(1, c.getTimestamp(), "lost", 1) == nil {
+		violation = errors.New("nodes 2 and 3 have acknowledged a write after their retirement")
+	}
+	knownbug.Expect(t, violation)
+}
+
+// Only the dead node 3 has the latest value. Node 2 has rebooted on a copy that has everything that node 1 knows of it.
+func TestRecoverDetectsACopyThatIsNewerThanTheOtherSurvivor(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	c.stopNode(1)
+	c.writeValue("old")
+	staleCopy := c.copyDisk(2)
+	c.writeValue("new")
+	c.stopNode(2)
+	c.stopNode(3)
+	c.restartNode(1)
+	require.NoError(t, c.startNode(2, staleCopy))
+	var violation error
+	if c.tryRecover(3) == nil && c.readValue() == "old" {
+		violation = errors.New("recover has succeeded, and an acknowledged write is lost")
+	}
+	knownbug.Expect(t, violation)
 }
