@@ -30,7 +30,8 @@ type electionTimer struct {
 	// deferredPreVote is the latest request that Raft has ignored since the restart, because it knew a leader, or nil.
 	deferredPreVote *wire.RaftMessage
 	// A campaign after rankedTicks has no random delay, and may coincide with another. The candidate with the higher ID
-	// then withdraws, which avoids a split vote. Later campaigns never do, because the other may be unable to win.
+	// then withdraws, which avoids a split vote. Later campaigns do so only at a round trip that is comparable to the
+	// random delay, and not twice in a row, because the other may be unable to win.
 	mayWithdraw, hasWithdrawn bool
 	overdue                   overdueElection
 }
@@ -61,8 +62,9 @@ func (r *replica) tickElectionTimer() {
 	r.expireLeader()
 	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, r.getCampaignTimeoutTicks()) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
 		if isRanked := timer.rankedTicks != 0; !r.extendElection() {
+			isCollisionLikely := !timer.hasWithdrawn && r.countElectionStepTicks() > r.worker.host.electionTicks
 			r.campaign()
-			timer.mayWithdraw = isRanked
+			timer.mayWithdraw = isRanked || isCollisionLikely
 		}
 		r.checkRemoval()
 	}
