@@ -44,21 +44,28 @@ Commits per second with h = 0.375 ms, S = 0 and no CPU cost. Each transaction re
 | 3 of 1,000, 128 | 11,572 | 11,583 | 11,338 | 12,426 |
 
 "Queue" includes the grant at the predecessor's proposal, the holder's early read and the prefetch, which were not timed separately. The figures
-precede the fix of the prefetch below.
+precede the fix of the prefetch below, and each retry acquired all of its keys.
 
-The trade-off is what a retry acquires. The variants were changes of a few lines in `chooseSpans` and `startInQueue`, and are not committed.
+The trade-off is what a retry acquires. The other variants were changes of a few lines in `chooseSpans` and `startInQueue`, and are not committed.
 
 | a retry acquires | 2 of 10 | 4 of 10 | Zipf | Zipf p99, ms | Zipf attempts per commit |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| **all of its keys** | 576 | 256 | 672 | 233 | 1.96 |
+| all of its keys: `WithRetryOf` and the gateway | 576 | 256 | 672 | 233 | 1.96 |
 | the conflict's key, and the others once that is granted | 608 | 239 | 544 | 528 | 1.65 |
-| the keys of the conflict's shard, for 1 retry | 609 | 232 | 543 | 429 | 1.76 |
+| the keys of the conflict's shard, for 1 retry: `Update` | 609 | 232 | 543 | 429 | 1.76 |
 | the same for 3 retries | 587 | 193 | 531 | 451 | 1.74 |
 | the same, and holders pass each other | 617 | 191 | 531 | 439 | 1.74 |
 
-The cost of the choice is isolation. Behind a saturated Zipf key, the median call takes 200 ms instead of 7, while p99 falls from 836 to 254.
-It also shows beside abandoned locks: `chaos --scenario workload --shards 4 --rate 199` had a p50 of 213, 85 and 245 ms, and 12, 99 and 57 at 4a1791b.
-The presumed cause is a holder that keeps all of its keys while it waits for one lock, or after it is abandoned. That is not fixed.
+Acquiring all keys was the first choice, and a wrong one for `Update`: these closed loops hide that it spreads a queue to other keys. An open loop of 200 calls
+per second on 1 to 3 of 16 keys showed it, in the simulator:
+
+| p50, ms | 4a1791b | all keys | one shard in the first rerun |
+| --- | ---: | ---: | ---: |
+| syncs up to 20 ms | 20 | 304 | 20 |
+| syncs up to 30 ms | 71 | 1,618, and 120 calls failed | 86 |
+
+`WithRetryOf` and the gateway still acquire all keys, because that also cancels the pauses that their first conflict has requested.
+The figures of `go:4/10` below are from the first choice.
 
 ## Measurements of processes
 

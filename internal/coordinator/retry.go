@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -73,6 +74,13 @@ func (t *Txn) GetNextRetryState() RetryState {
 	next := RetryState{Attempt: retry.Attempt + 1, Priority: cmp.Or(retry.Priority, t.startTS.Load()), Duration: retry.Duration, previous: t}
 	if key := getConflictKey(t.failure); key != nil {
 		next.Spans = t.chooseSpans(key)
+		// An entry that waits on one shard stops its keys on the others, so the first rerun waits on one only. Any other
+		// retry must reach every shard that got its reportConflict.
+		if c := t.coordinator; t.options.UsesRetry && retry.Attempt == 0 {
+			next.Spans = slices.DeleteFunc(next.Spans, func(span *wire.Span) bool {
+				return t.keys.get(span.Key) != keyUse{} && c.locateKey(span.Key) != c.locateKey(key)
+			})
+		}
 		next.prefetchKeys = t.listPrefetchKeys(next.Spans)
 	}
 	return next

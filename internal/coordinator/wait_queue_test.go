@@ -10,16 +10,27 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// retryAfterConflict fails an attempt that puts key1 and key2, and retries it.
+// retryAfterConflict fails a rerun that puts key1 and key2, and retries it.
 func (h *harness) retryAfterConflict(options Options) (first, second *Txn, begun *result) {
 	options.UsesRetry = true
 	first = h.put(h.begin(options), key1, key2)
+	first.options.Retry.Attempt = 1
 	h.commit(first)
 	h.answer(newConflict(key1), "prewrite@1")
 	h.skipSent()
 	require.True(h.t, first.IsRetryable())
 	begun = h.newResult()
 	return first, first.Retry(begun.set), begun
+}
+
+func TestFirstRerunWaitsOnlyOnTheShardOfItsConflict(t *testing.T) {
+	h := newHarness(t)
+	first := h.put(h.begin(Options{UsesRetry: true}), key1, makeKey(1, "other"), key2)
+	h.commit(first)
+	h.answer(newConflict(key1), "prewrite@1")
+	h.skipSent()
+	first.Retry(h.newResult().set)
+	require.Len(t, h.expectSent("acquirespans@1")[0].GetAcquireSpans().Spans, 2)
 }
 
 func TestRetryWaitsForAllOfItsSpans(t *testing.T) {
@@ -118,6 +129,7 @@ func TestSpansOfAReleasedTxnAreRenewedUntilTheirTimeout(t *testing.T) {
 func TestFirstReadOfAHolderPrefetchesItsOtherKeys(t *testing.T) {
 	h := newHarness(t)
 	first := h.begin(Options{UsesRetry: true})
+	first.options.Retry.Attempt = 1
 	h.read(first, key1, &wire.Value{Changed: true})
 	h.read(first, key2, &wire.Value{})
 	h.read(first, key3, &wire.Value{})
