@@ -38,6 +38,10 @@ sequence of calls, because their order matters.
 data during its own searches and timers: reservations, intents, locks and preloads. Returning each of those as an effect
 would turn every search into a state machine. `watchSource` therefore wraps the leader, and the tests of `watch` use a fake.
 
+**Parked requests are in one array, indexed by `waitReason`.** `StopLeading` and the waiters' memory each had their own
+list of the same queues, so a new queue could be missing from either. Both now use `iterateWaiterLists`. This is the
+only change of behaviour: a leader that steps down sends the same `NOT_LEADER` answers in another order.
+
 `State.Store` and `State.Locks` return mutable objects, because reads fill caches and a leader releases locks early.
 That only `Apply` writes versions is thus still a convention.
 

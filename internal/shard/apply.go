@@ -31,8 +31,8 @@ func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
 		proposals.progress.recordEntry(len(data), now)
 		proposals.endMerging(proposals.entries[0])
 		s.applyProposal(proposals.entries[0], now)
-		if proposals.removeOldest(); len(s.leader.queue.deferred) > 0 {
-			s.leader.wake(&s.leader.queue.deferred)
+		if proposals.removeOldest(); len(s.leader.waiters[awaitsProposedPrewrite]) > 0 {
+			s.leader.wake(&s.leader.waiters[awaitsProposedPrewrite])
 		}
 	} else {
 		s.applyEncoded(data, now)

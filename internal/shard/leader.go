@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -51,11 +50,12 @@ type leader struct {
 	// unconfirmed holds the queries that wait for a confirmation of leadership. It has started for the first confirmingCount.
 	unconfirmed     []request
 	confirmingCount int
+	waiters         [waitReasonCount][]request
 	waiterCount     int // The requests that wait for a lock, the lease, the oracle or in the wait queue.
 	waiterAccount   waiterAccount
 	// activeWaiters are the requests that wait for a preload, the throttle or the primary of a lock.
 	activeWaiters     map[*request]struct{}
-	repeats           repeatQueue
+	nextRepeatAt      time.Duration // See repeatRate.
 	diskAdmission     diskAdmission
 	preloads          preloadQueue
 	smallRequestCount int
@@ -88,25 +88,11 @@ func (s *Shard) StartLeading() {
 func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader = nil
-	unanswered := slices.Concat(l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.unconfirmed)
+	unanswered := append(slices.Concat(slices.Collect(l.iterateWaiterLists)...), l.listQuorumWaiters()...)
 	for _, poll := range l.watches.Close() {
 		unanswered = append(unanswered, request{Call: poll})
 	}
-	unanswered = slices.Concat(unanswered, l.repeats.deferred, l.repeats.due)
-	for _, entry := range l.proposals.entries {
-		unanswered = append(unanswered, entry.origins...)
-	}
-	for _, startTS := range slices.Sorted(maps.Keys(l.deciding)) {
-		unanswered = append(unanswered, l.deciding[startTS]...)
-	}
-	for _, txn := range s.locks.Txns() {
-		unanswered = append(unanswered, txn.Leader.waiters...)
-	}
 	s.locks.EndTerm()
-	unanswered = slices.Concat(unanswered, l.queue.paused, l.queue.deferred)
-	for entry := range l.queue.IterateEntries {
-		unanswered = append(unanswered, entry.Waiters...)
-	}
 	l.setWaiterUsages([waiterClassCount]int64{})
 	failure := s.newStepDownError()
 	s.admissions.releaseAll(failure)

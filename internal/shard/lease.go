@@ -23,8 +23,6 @@ type lease struct {
 	isFenced bool
 	// maxReleasedTS covers the commits that this leader has exposed before applying them.
 	maxReleasedTS keyspace.Timestamp
-	// waiters holds the reads above appliedEnd, and all prewrites until isFenced.
-	waiters []request
 }
 
 // observeTimestamp raises maxTS to ts, and arranges that the oracle passes it.
@@ -45,10 +43,12 @@ func (l *leader) extendLease() {
 
 func (l *leader) completeLease(end keyspace.Timestamp) {
 	l.lease.appliedEnd = end
-	l.wake(&l.lease.waiters)
+	l.wake(&l.waiters[awaitsLease])
 }
 
-func (l *leader) waitForLease(r request) { l.park(&l.lease.waiters, len(l.lease.waiters), r) }
+func (l *leader) waitForLease(r request) {
+	l.park(&l.waiters[awaitsLease], len(l.waiters[awaitsLease]), r)
+}
 
 // tryStartRead reports whether r, of a transaction that started at startTS, may now examine the shard
 // at ts. Otherwise r has been refused or parked. Every lock that is applied after a true result

@@ -25,7 +25,7 @@ func TestScanWhoseLockWaitHasEndedIsNotReported(t *testing.T) {
 	for _, entry := range abortEntries {
 		h.leader.Apply(entry, true)
 	}
-	require.Len(t, h.leader.leader.intents.waiters, 1)
+	require.Len(t, h.leader.leader.waiters[awaitsIntents], 1)
 	h.loop.Advance(4 * lockWaitReportDelay)
 	require.Empty(t, h.lockWaitLabels)
 }

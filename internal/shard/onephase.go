@@ -15,8 +15,7 @@ const maxIntentCount = 128
 // has its commit timestamp and takes no lock, so reads at or above that timestamp must wait for it.
 type intentTable struct {
 	commands []*wire.ShardCommand // In log order, which is also the order of their timestamps.
-	waiters  []request
-	// conditionKeys holds the keys of the conditions in waiters. Later one-phase prewrites of these keys wait
+	// conditionKeys holds the keys of the conditions that wait for intents. Later one-phase prewrites of these keys wait
 	// behind them, because their intents would extend that wait without a bound.
 	conditionKeys map[string]bool
 }
@@ -35,10 +34,12 @@ func (l *leader) planOnePhase(command *wire.ShardCommand) {
 func (l *leader) removeOldestIntent() {
 	l.intents.commands = slices.Delete(l.intents.commands, 0, 1)
 	clear(l.intents.conditionKeys)
-	l.wake(&l.intents.waiters)
+	l.wake(&l.waiters[awaitsIntents])
 }
 
-func (l *leader) waitForIntents(r request) { l.park(&l.intents.waiters, len(l.intents.waiters), r) }
+func (l *leader) waitForIntents(r request) {
+	l.park(&l.waiters[awaitsIntents], len(l.waiters[awaitsIntents]), r)
+}
 
 // delaysCondition reports whether prewrite writes one of conditionKeys.
 func (t *intentTable) delaysCondition(prewrite *wire.PrewriteRequest) bool {

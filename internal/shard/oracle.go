@@ -27,9 +27,6 @@ type oracleSync struct {
 	isInFlight, isScheduled bool
 	hasFailed               bool               // The last request ended without a timestamp.
 	latestTS                keyspace.Timestamp // The oracle's last reply.
-	// Both hold requests with a timestamp that is above lease.limit or has no proof, or with a failed condition. Those in checking
-	// arrived before the request in flight was sent, so its reply exceeds every valid timestamp among them.
-	arrived, checking []request
 }
 
 // getRequestTimestamp returns the timestamp in received that can reach a lease, a version or the restore fence, or 0.
@@ -69,10 +66,10 @@ func (l *leader) dispatchOrPark(r request) {
 
 func (l *leader) waitForOracle(r request) {
 	if r.Request.GetCommit() == nil && r.Request.GetFinalize() == nil {
-		l.park(&l.oracle.arrived, len(l.oracle.arrived), r)
+		l.park(&l.waiters[awaitsNextOracleSync], len(l.waiters[awaitsNextOracleSync]), r)
 	} else {
 		l.waiterCount++ // A full leader does not refuse a decision.
-		l.oracle.arrived = append(l.oracle.arrived, r)
+		l.waiters[awaitsNextOracleSync] = append(l.waiters[awaitsNextOracleSync], r)
 		l.scheduleSweep()
 	}
 	l.syncOracle(l.lease.maxTS)
@@ -111,7 +108,7 @@ func (l *leader) scheduleOracleSync() {
 func (l *leader) syncOracle(above keyspace.Timestamp) {
 	if !l.oracle.isInFlight {
 		l.oracle.isInFlight = true
-		l.oracle.checking, l.oracle.arrived = l.oracle.arrived, nil
+		l.waiters[awaitsOracleReply], l.waiters[awaitsNextOracleSync] = l.waiters[awaitsNextOracleSync], nil
 		l.requestTimestamp(above)
 	}
 }
@@ -133,8 +130,8 @@ func (l *leader) requestTimestamp(above keyspace.Timestamp) {
 }
 
 func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
-	checked, arrived := l.oracle.checking, l.oracle.arrived
-	l.oracle.checking, l.oracle.arrived, l.oracle.latestTS = nil, nil, oracleTS
+	checked, arrived := l.waiters[awaitsOracleReply], l.waiters[awaitsNextOracleSync]
+	l.waiters[awaitsOracleReply], l.waiters[awaitsNextOracleSync], l.oracle.latestTS = nil, nil, oracleTS
 	l.waiterCount -= len(checked) + len(arrived)
 	l.config.Signer.RecordTimestamp(oracleTS)
 	for index := range checked {
@@ -146,7 +143,7 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	}
 	if !l.lease.isFenced {
 		l.lease.isFenced, l.lease.maxTS = true, max(l.lease.maxTS, oracleTS)
-		l.wake(&l.lease.waiters)
+		l.wake(&l.waiters[awaitsLease])
 	}
 	checked = slices.DeleteFunc(checked, func(r request) bool {
 		ts := getRequestTimestamp(r.Request)
@@ -159,7 +156,7 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 		l.dispatchOrPark(r)
 	}
 	// Ending the sync only now lets the next one check all of the requests that were parked again.
-	if l.oracle.isInFlight = false; len(l.oracle.arrived) > 0 {
+	if l.oracle.isInFlight = false; len(l.waiters[awaitsNextOracleSync]) > 0 {
 		l.syncOracle(l.lease.maxTS)
 	} else if l.lease.maxTS > oracleTS {
 		l.scheduleOracleSync()

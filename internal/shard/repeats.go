@@ -20,13 +20,6 @@ const (
 	maxRepeatDelay   = maxProgressCheckCount * rpc.MaxQueueTime
 )
 
-// repeatQueue holds dropped requests that are in no other list of waiters.
-type repeatQueue struct {
-	deferred []request     // They wait for their deadline.
-	due      []request     // They wait for repeatRate. Ordered by deadline.
-	nextAt   time.Duration // The time of the next repeat.
-}
-
 // droppedReadBody replaces the body of a dropped read or scan.
 var droppedReadBody = &wire.Request_Read{Read: new(wire.ReadRequest)}
 
@@ -61,7 +54,7 @@ func (l *leader) reserveActiveWaiter(r *request) bool {
 		return false
 	}
 	if r.isDropped() {
-		l.insertWaiter(&l.repeats.deferred, len(l.repeats.deferred), *r)
+		l.insertWaiter(&l.waiters[awaitsRepeatDeadline], len(l.waiters[awaitsRepeatDeadline]), *r)
 		return false
 	}
 	l.activeWaiters[r] = struct{}{}
@@ -73,28 +66,28 @@ func (l *leader) endActiveWait(r *request) { delete(l.activeWaiters, r) }
 // queueRepeat ends the wait of the dropped request r. A small request passes larger ones, but each for a limited time.
 func (l *leader) queueRepeat(r request) {
 	r.deadline = l.config.Loop.Now() + r.getRepeatDelay()
-	index, _ := slices.BinarySearchFunc(l.repeats.due, r.deadline+1, func(other request, deadline time.Duration) int {
+	index, _ := slices.BinarySearchFunc(l.waiters[awaitsRepeatRate], r.deadline+1, func(other request, deadline time.Duration) int {
 		return cmp.Compare(other.deadline, deadline)
 	})
-	l.insertWaiter(&l.repeats.due, index, r)
+	l.insertWaiter(&l.waiters[awaitsRepeatRate], index, r)
 	l.requestRepeats()
 }
 
 // requestRepeats answers BLOCKED to as many due requests as repeatRate allows.
 func (l *leader) requestRepeats() {
-	q, now := &l.repeats, l.config.Loop.Now()
-	for len(q.due) > 0 && q.nextAt <= now {
-		next := q.due[0]
-		q.due[0], q.due = request{}, q.due[1:]
+	due, now := &l.waiters[awaitsRepeatRate], l.config.Loop.Now()
+	for len(*due) > 0 && l.nextRepeatAt <= now {
+		next := (*due)[0]
+		(*due)[0], *due = request{}, (*due)[1:]
 		l.waiterCount--
-		q.nextAt = max(q.nextAt, now-sweepInterval) + time.Duration(next.droppedSize)*time.Second/repeatRate
+		l.nextRepeatAt = max(l.nextRepeatAt, now-sweepInterval) + time.Duration(next.droppedSize)*time.Second/repeatRate
 		next.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "shard %d had no memory for a waiting request of %d bytes", l.config.Group, next.droppedSize))
 	}
 }
 
 // sweepRepeats also keeps the senders of all dropped requests from timing out or sending them again.
 func (l *leader) sweepRepeats() {
-	l.expireWaiters(&l.repeats.deferred)
+	l.expireWaiters(&l.waiters[awaitsRepeatDeadline])
 	l.requestRepeats()
 	now := l.config.Loop.Now()
 	for waiters := range l.iterateWaiterLists {

@@ -21,8 +21,6 @@ import (
 type waitQueue struct {
 	waitqueue.Queue[request]
 	pauses waitqueue.PauseTable
-	// The AcquireSpans requests that wait for the end of a pause, and for a proposed prewrite.
-	paused, deferred []request
 }
 
 func (s *Shard) checkSpans(spans []*wire.Span) *wire.Error {
@@ -60,7 +58,7 @@ func (l *leader) handleAcquireSpans(r request, acquire *wire.AcquireSpansRequest
 	}
 	for _, span := range acquire.Spans {
 		if l.queue.pauses.IsPaused(span.Key, l.config.Loop.Now()) {
-			l.park(&l.queue.paused, len(l.queue.paused), r)
+			l.park(&l.waiters[awaitsPauseEnd], len(l.waiters[awaitsPauseEnd]), r)
 			return
 		}
 		needsSnapshot := span.Mode == wire.SpanMode_SPAN_MODE_EXCLUSIVE || span.Mode == wire.SpanMode_SPAN_MODE_READ
@@ -86,7 +84,7 @@ func (l *leader) addQueueEntry(r request, acquire *wire.AcquireSpansRequest) boo
 	l.scheduleSweep()
 	l.wakeSuccessors(replaced)
 	if hasEndedPause {
-		l.wake(&l.queue.paused)
+		l.wake(&l.waiters[awaitsPauseEnd])
 	}
 	switch {
 	case errors.Is(err, waitqueue.ErrSuperseded):
@@ -143,7 +141,7 @@ func (l *leader) waitForAdmittedWrites(r request, acquire *wire.AcquireSpansRequ
 	}
 	mustWait := slices.ContainsFunc(l.proposals.entries, func(entry *proposal) bool { return slices.ContainsFunc(entry.commands, isAdmitted) })
 	if mustWait {
-		l.park(&l.queue.deferred, len(l.queue.deferred), r)
+		l.park(&l.waiters[awaitsProposedPrewrite], len(l.waiters[awaitsProposedPrewrite]), r)
 	}
 	return mustWait
 }
@@ -294,9 +292,9 @@ func (l *leader) sweepQueue() {
 	for _, expired := range l.queue.RemoveExpired(l.config.Loop.Now()) {
 		l.wakeSuccessors(expired)
 	}
-	l.wake(&l.queue.paused)
-	l.expireWaiters(&l.queue.paused)
-	l.expireWaiters(&l.queue.deferred)
+	l.wake(&l.waiters[awaitsPauseEnd])
+	l.expireWaiters(&l.waiters[awaitsPauseEnd])
+	l.expireWaiters(&l.waiters[awaitsProposedPrewrite])
 	for entry := range l.queue.IterateEntries {
 		l.expireWaiters(&entry.Waiters)
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -155,22 +154,4 @@ func (l *leader) setWaiterUsages(usages [waiterClassCount]int64) {
 		}
 	}
 	l.waiterAccount.usages = usages
-}
-
-// iterateWaiterLists yields each list of parked requests.
-func (l *leader) iterateWaiterLists(yield func([]request) bool) {
-	lists := [][]request{l.lease.waiters, l.oracle.checking, l.oracle.arrived, l.intents.waiters, l.repeats.deferred, l.repeats.due, l.queue.paused, l.queue.deferred}
-	if slices.ContainsFunc(lists, func(waiters []request) bool { return !yield(waiters) }) {
-		return
-	}
-	for _, txn := range l.locks.Txns() {
-		if !yield(txn.Leader.waiters) {
-			return
-		}
-	}
-	for entry := range l.queue.IterateEntries {
-		if !yield(entry.Waiters) {
-			return
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,56 @@ const lockWaitReportDelay = 25 * time.Millisecond
 
 // lastingLockIntervalCount is the age of a lasting lock, in status intervals, which grow in an overloaded cluster.
 const lastingLockIntervalCount = 2
+
+// waitReason selects one of leader.waiters. Only the waiters for a lock or for an entry of the wait queue are elsewhere.
+type waitReason int
+
+const (
+	awaitsLease waitReason = iota // The reads above lease.appliedEnd, and all prewrites until lease.isFenced.
+	// The next two have a timestamp that is above lease.limit or has no proof, or a failed condition. The first
+	// arrived before the sync in flight began, so its reply exceeds every valid timestamp among them.
+	awaitsOracleReply
+	awaitsNextOracleSync
+	awaitsIntents
+	// The next two have dropped bodies, and wait for nothing else.
+	awaitsRepeatDeadline
+	awaitsRepeatRate // Ordered by deadline.
+	// The next two are AcquireSpans requests.
+	awaitsPauseEnd
+	awaitsProposedPrewrite
+	waitReasonCount
+)
+
+// iterateWaiterLists yields each list of parked requests.
+func (l *leader) iterateWaiterLists(yield func([]request) bool) {
+	for _, waiters := range &l.waiters {
+		if !yield(waiters) {
+			return
+		}
+	}
+	for _, txn := range l.locks.Txns() {
+		if !yield(txn.Leader.waiters) {
+			return
+		}
+	}
+	for entry := range l.queue.IterateEntries {
+		if !yield(entry.Waiters) {
+			return
+		}
+	}
+}
+
+// listQuorumWaiters returns the requests that wait for a command or for a confirmation of leadership.
+func (l *leader) listQuorumWaiters() []request {
+	waiters := slices.Clone(l.unconfirmed)
+	for _, entry := range l.proposals.entries {
+		waiters = append(waiters, entry.origins...)
+	}
+	for _, startTS := range slices.Sorted(maps.Keys(l.deciding)) {
+		waiters = append(waiters, l.deciding[startTS]...)
+	}
+	return waiters
+}
 
 // park inserts r into waiters at index, possibly without its body, or refuses it if the leader is full.
 func (l *leader) park(waiters *[]request, index int, r request) {
