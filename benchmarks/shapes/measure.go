@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -109,13 +110,23 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64) (result bench.Re
 	arguments := append([]string{
 		"jobqueue", "--warmup", c.warmup.String(), "--duration", c.duration.String(),
 		"--resident-keys", strconv.Itoa(c.residentKeyCount), "--seed", strconv.FormatUint(seed, 10),
+		"--run-id", strconv.FormatUint(seed, 36), "--generator-count", strconv.Itoa(c.generatorCount),
 	}, c.benchArguments...)
+	results := make([]bench.Result, c.generatorCount)
 	group.Go(func() (err error) {
-		result, err = c.runBench(ctx, arguments, handleLine)
+		results[0], err = c.runBench(ctx, slices.Concat(arguments, []string{"--pid-file", c.getPIDFile()}), handleLine)
 		return err
 	})
-	err = group.Wait()
-	return result, busy, err
+	for index := 1; index < c.generatorCount; index++ {
+		group.Go(func() (err error) {
+			results[index], err = c.runBench(ctx, slices.Concat(arguments, []string{"--generator-index", strconv.Itoa(index)}), func(string) {})
+			return err
+		})
+	}
+	if err = group.Wait(); err == nil {
+		result, err = bench.Merge(results)
+	}
+	return result.WithoutHistograms(), busy, err
 }
 
 // sampleWindow reads the kernel's counters between the two requests for metrics, whose cost they would include.
