@@ -75,3 +75,8 @@ a single node and `recover` have no peer to ask.
 - A restored leader that crashes before any peer has answered keeps its new entries.
 - `recover` takes a lost time or a new generation for a possible loss, but not a pause, which is far more often a stalled process.
 - Clocks that drift by 2 s between two contacts cause one needless catch-up.
+
+## A demotion was reported too early
+
+`TestCommitsResumeAfterAPauseOfAllRunningNodes` once left a shard without a leader. Its logs show a demotion that began about 50 ms before the pause, with a sync in flight.
+Replicas reported a member as demoted from the start of the joint configuration, whose outgoing half still needs all three voters. They now report it only after its end.

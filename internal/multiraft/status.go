@@ -15,7 +15,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		Group: r.group, ReplicaId: r.id, Role: r.getRole(), Term: r.store.term, LeaderNodeId: keyspace.GetNodeID(r.leaderID),
 		AppliedIndex: r.applied.AppliedIndex, CommitIndex: r.store.commit, LastIndex: r.store.lastIndex(),
 		Recovering: !r.recovery.IsTrusted(), Serving: r.isServing(),
-		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners), DemotedNodeIds: keyspace.ListNodeIDs(r.applied.Demoted),
+		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners), DemotedNodeIds: keyspace.ListNodeIDs(listFullyDemoted(r.applied)),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
 		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging,
 	}
