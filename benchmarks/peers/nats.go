@@ -20,11 +20,12 @@ jetstream { store_dir: %[1]q, sync_interval: always }
 cluster { name: benchmark, listen: %[3]s, routes: [%[4]s] }
 `
 
-// natsSystem has one work-queue stream and one durable pull consumer per queue, each used through a
-// connection to its leader. A batch is pipelined publishes. Each job has its own confirmed
-// acknowledgement, since a work-queue stream permits no cumulative one.
+// natsSystem has one subject and one durable pull consumer per queue, in streamCount work-queue
+// streams. Streams and consumers are used through connections to their leaders. A batch is pipelined
+// publishes. Each job has its own confirmed acknowledgement, since such a stream permits no cumulative one.
 type natsSystem struct {
 	load            wholejob.Load
+	streamCount     int
 	clientsByServer map[string]jetstream.JetStream
 	publishers      [wholejob.QueueCount]jetstream.JetStream
 	consumers       [wholejob.QueueCount]jetstream.Consumer
@@ -35,7 +36,10 @@ func startNATS(ctx context.Context, _ *config, servers *serverGroup, load wholej
 	for index := range replicaCount {
 		routes = append(routes, "nats://"+servers.getAddress(replicaCount+index))
 	}
-	s := &natsSystem{load: load, clientsByServer: map[string]jetstream.JetStream{}}
+	s := &natsSystem{load: load, streamCount: wholejob.QueueCount, clientsByServer: map[string]jetstream.JetStream{}}
+	if load.BatchSize == 1 { // Each stream syncs its own log, so single jobs share more syncs in fewer streams.
+		s.streamCount = 16
+	}
 	for index := range replicaCount {
 		name := formatNodeName(index)
 		settings := fmt.Sprintf(natsSettings, name, servers.getAddress(index), servers.getAddress(replicaCount+index), strings.Join(routes, ", "))
@@ -66,10 +70,18 @@ func startNATS(ctx context.Context, _ *config, servers *serverGroup, load wholej
 	return s, group.Wait()
 }
 
+func (s *natsSystem) formatStreamName(queueIndex int) string {
+	return fmt.Sprint("stream", queueIndex%s.streamCount)
+}
+
+func (s *natsSystem) formatSubject(queueIndex int) string {
+	return s.formatStreamName(queueIndex) + "." + wholejob.FormatQueueName(queueIndex)
+}
+
 // createQueue is idempotent.
 func (s *natsSystem) createQueue(ctx context.Context, queueIndex int) error {
-	name := wholejob.FormatQueueName(queueIndex)
-	stream, err := s.clientsByServer[formatNodeName(0)].CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{name},
+	streamName, name := s.formatStreamName(queueIndex), wholejob.FormatQueueName(queueIndex)
+	stream, err := s.clientsByServer[formatNodeName(0)].CreateStream(ctx, jetstream.StreamConfig{Name: streamName, Subjects: []string{streamName + ".*"},
 		Retention: jetstream.WorkQueuePolicy, Storage: jetstream.FileStorage, Replicas: replicaCount})
 	if err != nil {
 		return err
@@ -77,14 +89,14 @@ func (s *natsSystem) createQueue(ctx context.Context, queueIndex int) error {
 	if s.publishers[queueIndex], err = s.getLeaderClient(stream.CachedInfo().Cluster); err != nil {
 		return err
 	}
-	consumer, err := stream.CreateOrUpdateConsumer(ctx, jetstream.ConsumerConfig{Durable: name,
+	consumer, err := stream.CreateOrUpdateConsumer(ctx, jetstream.ConsumerConfig{Durable: name, FilterSubject: s.formatSubject(queueIndex),
 		AckPolicy: jetstream.AckExplicitPolicy, AckWait: leaseDuration, MaxAckPending: -1})
 	if err != nil {
 		return err
 	}
 	client, err := s.getLeaderClient(consumer.CachedInfo().Cluster)
 	if err == nil {
-		s.consumers[queueIndex], err = client.Consumer(ctx, name, name)
+		s.consumers[queueIndex], err = client.Consumer(ctx, streamName, name)
 	}
 	return err
 }
@@ -97,7 +109,7 @@ func (s *natsSystem) getLeaderClient(group *jetstream.ClusterInfo) (jetstream.Je
 }
 
 func (s *natsSystem) Enqueue(ctx context.Context, queueIndex int, payloads [][]byte) (err error) {
-	subject, futures := wholejob.FormatQueueName(queueIndex), make([]jetstream.PubAckFuture, len(payloads))
+	subject, futures := s.formatSubject(queueIndex), make([]jetstream.PubAckFuture, len(payloads))
 	for index, payload := range payloads {
 		if futures[index], err = s.publishers[queueIndex].PublishAsync(subject, payload); err != nil {
 			return err
@@ -145,6 +157,8 @@ func (s *natsSystem) consumeQueue(ctx context.Context, group *errgroup.Group, qu
 		}
 		group.Go(func() error {
 			defer runningJobs.Release(1)
+			ctx, cancel := context.WithTimeout(ctx, leaseDuration) // Without a deadline, DoubleAck times out after 5 s.
+			defer cancel()
 			if err := message.DoubleAck(ctx); err != nil {
 				return fmt.Errorf("acknowledge: %w", err)
 			}

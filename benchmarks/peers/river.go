@@ -33,8 +33,7 @@ func (riverArguments) Kind() string { return "benchmark" }
 
 // riverSystem has one River queue per queue. A batch is one COPY.
 type riverSystem struct {
-	// fetchCooldown is the least interval between a queue's fetches, and between its notifications.
-	// A job without a notification waits for up to pollInterval.
+	// The least and the greatest interval between the fetches of a queue.
 	fetchCooldown, pollInterval time.Duration
 	workerPool                  *pgxpool.Pool
 	producer                    *river.Client[pgx.Tx]
@@ -42,8 +41,12 @@ type riverSystem struct {
 
 func startRiver(ctx context.Context, c *config, servers *serverGroup, load wholejob.Load) (wholejob.System, error) {
 	s := &riverSystem{fetchCooldown: river.FetchCooldownDefault, pollInterval: river.FetchCooldownDefault}
-	if load.Rate > 0 { // The default cooldown would dominate the latency.
-		s.fetchCooldown, s.pollInterval = river.FetchCooldownMin, river.FetchPollIntervalDefault
+	notificationCooldown := river.FetchCooldownDefault
+	switch {
+	case load.Rate > 0: // Polling, or the default fetchCooldown, would dominate the latency.
+		notificationCooldown, s.fetchCooldown, s.pollInterval = river.FetchCooldownMin, river.FetchCooldownMin, river.FetchPollIntervalDefault
+	case load.BatchSize == 1: // PostgreSQL serializes the commits that notify, so the workers rely on polling.
+		notificationCooldown = time.Hour
 	}
 	producerPool, err := openPostgresPool(ctx, servers, riverPoolParameters)
 	if err != nil {
@@ -63,7 +66,8 @@ func startRiver(ctx context.Context, c *config, servers *serverGroup, load whole
 	if _, err := migrator.Migrate(ctx, rivermigrate.DirectionUp, nil); err != nil {
 		return nil, err
 	}
-	s.producer, err = river.NewClient(driver, &river.Config{Logger: riverLogger, FetchCooldown: s.fetchCooldown})
+	// A client notifies each queue at most once per FetchCooldown, which must not exceed FetchPollInterval.
+	s.producer, err = river.NewClient(driver, &river.Config{Logger: riverLogger, FetchCooldown: notificationCooldown, FetchPollInterval: notificationCooldown})
 	return s, err
 }
 
