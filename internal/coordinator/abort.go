@@ -12,9 +12,27 @@ import (
 // Cancel implements Task.
 func (m *commit) Cancel(cause error) { m.loop.Post(func() { m.cancel(cause) }) }
 
+// getDelayReason returns why a leader delays a prewrite of m, or "". It requires that m has not reported its result.
+func (m *commit) getDelayReason() string {
+	if m.delegation != nil {
+		return m.router.GetDelayReason(m.delegation)
+	}
+	for index := range m.participants {
+		if reason := m.router.GetDelayReason(&m.participants[index].request); reason != "" {
+			return reason
+		}
+	}
+	return ""
+}
+
 func (m *commit) cancel(cause error) {
+	if m.done == nil {
+		return
+	}
+	if reason := m.getDelayReason(); reason != "" {
+		cause = fmt.Errorf("%w: %s", cause, reason)
+	}
 	switch {
-	case m.done == nil:
 	case !m.isCommitSent && !m.isShared:
 		m.abortAlone(fmt.Errorf("commit txn %v: %w", m.prepared.ID, cause))
 	case !m.isCommitSent && !m.ownsRecord && !m.isStopped:

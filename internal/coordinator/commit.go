@@ -40,6 +40,7 @@ type commit struct {
 	minCommitTS     keyspace.Timestamp // The highest bound in the prewrite responses.
 
 	pendingChecks list[wire.Request] // The unanswered requests of a checkStep.
+	delegation    *wire.Request      // The request of tryDelegate, or nil.
 
 	node            listNode[commit]
 	ttl             time.Duration

@@ -36,6 +36,8 @@ type Router interface {
 	Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// GetLinkDelay returns the time by which a busy link has extended the timeout of the call of request.
 	GetLinkDelay(request *wire.Request) time.Duration
+	// GetDelayReason returns why a leader delays the pending call of request, or "".
+	GetDelayReason(request *wire.Request) string
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
 	// CheckReplacement returns a failure if another cluster has taken the place of the router's.

@@ -42,6 +42,7 @@ type Delegate struct {
 type delegatedCall struct {
 	rpc.Call
 	forwarded *wire.Request
+	commit    *commit // Nil unless forwarded is a DelegateCommit.
 	node      listNode[delegatedCall]
 	startedAt time.Duration
 	isExpired bool // It was cancelled after maxForwardDuration.
@@ -116,13 +117,13 @@ func (d *Delegate) HandleCall(call rpc.Call) {
 	case !d.hasMemoryFor(request, size):
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the node is forwarding %d MiB of requests", d.memorySize>>20))
 	case request.GetDelegateCommit() != nil:
-		d.startCommit(call, request, d.trackCall(call, request, size))
+		d.startCommit(call, request, size)
 	case request.GetGetTimestamps() != nil:
-		d.forwardTimestamp(call.Responder, timeout, d.trackCall(call, request, size))
+		d.forwardTimestamp(call.Responder, timeout, d.trackCall(&delegatedCall{Call: call, forwarded: request}, size))
 	case request.GetRead() != nil || request.GetScan() != nil:
-		d.forwardRead(call, request, timeout, d.trackCall(call, request, size))
+		d.forwardRead(call, request, timeout, d.trackCall(&delegatedCall{Call: call, forwarded: request}, size))
 	default:
-		router.Call(request, timeout, d.trackCall(call, request, size))
+		router.Call(request, timeout, d.trackCall(&delegatedCall{Call: call, forwarded: request}, size))
 		router.NotifyOnLockWait(request, func() { reportLockWait(call) })
 	}
 }
@@ -173,8 +174,8 @@ func (d *Delegate) holdForTimestamp(responder rpc.Responder, respond func(*wire.
 }
 
 // trackCall returns the function that ends call.
-func (d *Delegate) trackCall(call rpc.Call, forwarded *wire.Request, size int) (respond func(*wire.Response)) {
-	running := &delegatedCall{Call: call, forwarded: forwarded, startedAt: d.coordinator.loop.Now()}
+func (d *Delegate) trackCall(running *delegatedCall, size int) (respond func(*wire.Response)) {
+	running.startedAt = d.coordinator.loop.Now()
 	d.memorySize += size
 	d.calls.pushBack(&running.node, running)
 	d.scheduleCheck()
@@ -204,8 +205,10 @@ func (d *Delegate) checkProgress() {
 		case age >= maxForwardDuration+d.coordinator.router.GetLinkDelay(running.forwarded) && running.forwarded.GetDelegateCommit() == nil:
 			running.isExpired = true
 			d.coordinator.router.Cancel(running.forwarded)
+		case age >= progressInterval && running.commit != nil:
+			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, Message: running.commit.getDelayReason()})
 		case age >= progressInterval:
-			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED})
+			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, Message: d.coordinator.router.GetDelayReason(running.forwarded)})
 		}
 	}
 	for m := range d.coordinator.commits.iterate {
@@ -231,12 +234,13 @@ func (m *commit) failIfAborted() {
 	})
 }
 
-func (d *Delegate) startCommit(call rpc.Call, request *wire.Request, respond func(*wire.Response)) {
+func (d *Delegate) startCommit(call rpc.Call, request *wire.Request, size int) {
+	running := new(delegatedCommit)
+	respond := d.trackCall(&delegatedCall{Call: call, forwarded: request, commit: &running.commit}, size)
 	if failure := d.checkRequest(request.Group, request.GetDelegateCommit()); failure != nil {
 		respond(&wire.Response{Error: failure})
 		return
 	}
-	running := new(delegatedCommit)
 	running.planCommit(d.coordinator, request.GetDelegateCommit(), func(err error) {
 		respond(&wire.Response{Body: &wire.Response_DelegateCommit{DelegateCommit: running.describeResult(err)}})
 	})

@@ -23,7 +23,7 @@ func (m *commit) tryDelegate() bool {
 	if request.SizeVT() > maxForwardedSize {
 		return false
 	}
-	m.isShared, m.ownsRecord = true, true
+	m.isShared, m.ownsRecord, m.delegation = true, true, request
 	sentAt := m.loop.Now()
 	m.call(request, func(response *wire.Response) { m.completeDelegation(response, sentAt) })
 	return true

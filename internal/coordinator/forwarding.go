@@ -96,6 +96,14 @@ func (f *forwardingRouter) Cancel(request *wire.Request) {
 	f.Router.Cancel(request)
 }
 
+// GetDelayReason implements Router.
+func (f *forwardingRouter) GetDelayReason(request *wire.Request) string {
+	if call := f.callsByRequest[request]; call != nil {
+		request = call.envelope
+	}
+	return f.Router.GetDelayReason(request)
+}
+
 func (f *forwardingRouter) forwardCall(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
 	call := &forwardedCall{request: request, envelope: f.newEnvelope(request, timeout), done: done, timeout: timeout, deadline: f.loop.Now() + timeout}
 	call.startedAt = f.loop.Now()

@@ -283,3 +283,5 @@ func (h *harness) reachCommit() (*Txn, *result, Task) {
 }
 
 func (h *harness) GetLinkDelay(*wire.Request) time.Duration { return 0 }
+
+func (*harness) GetDelayReason(*wire.Request) string { return "" }

@@ -1,12 +1,14 @@
 package multiraft
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -71,4 +73,23 @@ func TestRecipientAbortsASnapshotBeforeItsSenderKnowsOfTheFullDisk(t *testing.T)
 	require.Less(t, c.getReplica(3, 0).store.lastIndex(), c.getReplica(1, 0).store.baseIndex)
 	c.getNode(3).diskSpace = nil
 	c.waitUntilConverged()
+}
+
+// A write to the log that finds no space blocks the node.
+func TestFollowerBesideFullPeersAppendsNoMoreThanItsFreeSpace(t *testing.T) {
+	const freeBytes = 4 << 10
+	c := startCluster(t, 1, Timing{}, 3, threeNodes, threeNodes)
+	c.waitUntilConverged()
+	c.setFreeSpace(testReserveBytes/2, testReserveBytes/2, freeBytes)
+	getLogEnd := func() int64 { return int64(c.getNode(3).process.host.config.Log.End()) }
+	logEnd := getLogEnd()
+	c.crash(3)
+	c.write(1, 1000)
+	c.start(3)
+	c.Advance(5 * time.Second)
+	var violation error
+	if appendedBytes := getLogEnd() - logEnd; appendedBytes > freeBytes {
+		violation = fmt.Errorf("the follower appended %d bytes with %d bytes of free space", appendedBytes, freeBytes)
+	}
+	knownbug.Expect(t, violation)
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"strings"
 	"time"
 
 	"github.com/primakv/primakv/internal/rpc"
@@ -36,6 +37,8 @@ type call struct {
 	hasEnteredWindow bool
 	isWaitingRead    bool   // route.window counts the call as such.
 	onLockWait       func() // See NotifyOnLockWait.
+
+	delayReason string // See GetDelayReason.
 
 	upload    upload
 	linkDelay time.Duration // Extends timeout. See updateLinkDelay.
@@ -113,7 +116,7 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 			route.recordCallAnswer(address, call.sentAt, now, call.isQueued)
 			call.isQueued = code == wire.ErrorCode_QUEUED
 			call.startedAt, call.resendAt, call.resendCount = now, now+rpc.MaxQueueTime+minResendDelay, 0
-			call.linkDelay = 0
+			call.linkDelay, call.delayReason = 0, strings.Clone(response.Error.Message)
 			if response.Error.IsLockWait {
 				call.resendAt = 0 // The next response follows within rpc.MaxWait.
 				call.recordLockWait()
@@ -135,6 +138,14 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 		}
 		done(response)
 	}
+}
+
+// GetDelayReason returns the message of the latest BLOCKED or QUEUED response to the pending call of request, or "".
+func (r *Router) GetDelayReason(request *wire.Request) string {
+	if call := r.calls.find(request.Id); call != nil && call.request == request {
+		return call.delayReason
+	}
+	return ""
 }
 
 // isFromLeader reports whether the sender of response served the request as its group's leader.

@@ -167,3 +167,40 @@ func TestOneFullDiskRefusesGrowthButLetsTheBacklogDrain(t *testing.T) {
 	disk.SetCapacity(capacity)
 	waitUntil(t, "an enqueue succeeds", func() bool { return queue.enqueueJob(payloadSize) == nil })
 }
+
+func TestTimeoutOfAPacedCommitNamesTheDisk(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	disk := smalldisk.New(directory, 1<<30)
+	node, err := server.Start(server.Config{DataDirectory: directory, Listen: "127.0.0.1:0", FileSystem: disk, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, node.Close()) })
+	cli := newCLI(t).withEndpoints(node.Address())
+	cli.requireSuccess("init", "--nodes=1", "--shards=16")
+	client := openClient(t, []string{node.Address()})
+	// overwriteKeys writes valueSize bytes to each key. All keys with one tag are on one shard.
+	overwriteKeys := func(timeout time.Duration, valueSize int, keys ...string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return client.Update(ctx, func(txn *primakv.Txn) (err error) {
+			for _, key := range keys {
+				err = errors.Join(err, txn.Put([]byte(key), make([]byte, valueSize)))
+			}
+			return err
+		})
+	}
+	largeKeys := []string{"{a}1", "{a}2", "{a}3", "{a}4"}
+	require.NoError(t, overwriteKeys(hangTimeout, 1e6, append(largeKeys, "{b}1")...))
+	disk.SetCapacity(36 << 20)
+	waitUntil(t, "a put is refused", func() bool { return errors.Is(overwriteKeys(hangTimeout, 1, "{a}"+rand.Text()), primakv.ErrDiskFull) })
+	require.NoError(t, overwriteKeys(hangTimeout, 1e6, largeKeys...)) // It takes over 30 s of the shard's write rate.
+	for _, keys := range [][]string{{"{a}1"}, {"{a}2", "{b}1"}} {
+		for _, valueSize := range []int{20 << 10, 1e6} { // Only small commits pass through a delegate.
+			waitUntil(t, "the timeout names the disk", func() bool {
+				err := overwriteKeys(time.Second, valueSize, keys...)
+				require.Error(t, err)
+				return errors.Is(err, context.DeadlineExceeded) && strings.Contains(err.Error(), "lack of disk space")
+			})
+		}
+	}
+}
