@@ -23,6 +23,7 @@ func (m *commit) getDigest() uint64 { return m.participants[0].body.Prewrite.Dig
 // newCommitAbortRequest returns the Abort of a commit that has failed with cause.
 func (m *commit) newCommitAbortRequest(cause error) *wire.Request {
 	request := m.newAbortRequest(m.prepared.ID, m.prepared.Participants)
+	request.GetAbort().ExpiresAtHorizon = errors.Is(cause, ErrDiskFull)
 	if failure := findValueFailure(cause); failure != nil {
 		request.GetAbort().Reason = &wire.AbortReason{Digest: m.getDigest(), Key: bytes.Clone(failure.Key), IsAdd: failure.Code == wire.ErrorCode_NOT_INTEGER}
 	}

@@ -33,3 +33,15 @@ func TestAbortReasonDecidesTheErrorOfAResumedCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheAbortAfterAFullDiskExpiresAtTheHorizon(t *testing.T) {
+	for code, expected := range map[wire.ErrorCode]bool{wire.ErrorCode_DISK_FULL: true, wire.ErrorCode_CONFLICT: false} {
+		h := newHarness(t)
+		txn := h.put(h.begin(Options{}), key1)
+		h.skipSent()
+		h.commit(txn)
+		h.expectSent("prewrite@1")
+		h.answer(newFailure(code), "prewrite@1")
+		require.Equal(t, expected, h.expectSent("abort@1")[0].GetAbort().ExpiresAtHorizon, code)
+	}
+}

@@ -12,8 +12,8 @@ import (
 
 // This file admits prewrites while a replica's disk is short of space. Decisions, which remove locks, are never limited.
 
-// Each refusal leaves the record of an aborted transaction, which lasts for the outcome retention. A caller that repeats
-// its write without a pause would fill the reserve with those, so a refusal that follows another waits for up to this long.
+// Each refusal causes an abort, which is not paced, and whose record lasts until the horizon passes it. To bound their rate
+// for a caller that repeats its write without a pause, a refusal that follows another waits for up to this long.
 const diskRefusalDelay = 200 * time.Millisecond
 
 // prewriteDiskOverhead is about what a prewrite stores besides its keys and values: its outcome, and the headers of its versions.

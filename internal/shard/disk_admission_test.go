@@ -48,8 +48,13 @@ func (h *diskHarness) runLine(line string) string { return h.runCommand(h.t, h.p
 
 func (h *diskHarness) sendPrewrite(growthAllowance uint32, arguments string) string {
 	request := scriptArguments{h.t, h.parseLine("prewrite ttl=60000 " + arguments)}.buildRequest(h.leader.config.Group)
-	h.output, h.labels = nil, append(h.labels, fmt.Sprint("prewrite ", request.GetPrewrite().StartTs))
-	request.Id, request.GetPrewrite().GrowthAllowance = uint64(len(h.labels)), growthAllowance
+	request.GetPrewrite().GrowthAllowance = growthAllowance
+	return h.sendRequest(fmt.Sprint("prewrite ", request.GetPrewrite().StartTs), request)
+}
+
+func (h *diskHarness) sendRequest(label string, request *wire.Request) string {
+	h.output, h.labels = nil, append(h.labels, label)
+	request.Id = uint64(len(h.labels))
 	h.leader.HandleCall(rpc.Call{Request: request, Responder: h.harness})
 	h.loop.Advance(0)
 	h.replicate()
@@ -117,4 +122,24 @@ func TestRepeatedDiskRefusalsAreDelayed(t *testing.T) {
 	require.Contains(t, h.sendPrewrite(0, "txn=20 put=(b:y)"), "DISK_FULL")
 	require.Empty(t, h.sendPrewrite(0, "txn=30 put=(b:y)"))
 	require.Contains(t, h.runLine("sleep ms=200"), "prewrite 30: error DISK_FULL")
+}
+
+func TestRefusedTxnStaysAbortedWithoutARecordBelowTheHorizon(t *testing.T) {
+	h := newDiskHarness(t, fullMebibytes, 3)
+	require.Contains(t, h.sendPrewrite(0, "txn=20 one-phase put=(b:y)"), "DISK_FULL")
+	abort := scriptArguments{t, h.parseLine("abort txn=20")}.buildRequest(h.leader.config.Group)
+	abort.GetAbort().ExpiresAtHorizon = true
+	require.Contains(t, h.sendRequest("abort 20", abort), "abort 20: aborted")
+	h.disk = diskspace.ReplicaDisk{}
+	require.Contains(t, h.sendPrewrite(0, "txn=20 one-phase put=(b:y)"), "TXN_ABORTED")
+
+	h.runLine("watermarks safe-point=100 horizon=100 outcomes=5")
+	_, isStored := h.leader.store.GetOutcome(20)
+	require.False(t, isStored)
+	require.Contains(t, h.sendPrewrite(0, "txn=20 one-phase put=(b:y)"), "TXN_TOO_OLD")
+	require.Contains(t, h.runLine("status txn=20"), "status 20: aborted")
+	require.Contains(t, h.runLine("abort txn=20"), "abort 20: aborted")
+	require.Contains(t, h.runLine("status txn=10"), "status 10: committed")
+	require.Contains(t, h.runLine("status txn=4"), "TXN_TOO_OLD")
+	require.Contains(t, h.runLine("status txn=100"), "status 100: none")
 }

@@ -65,6 +65,9 @@ func (l *leader) answerQuery(r request) {
 		r.Fail(err)
 		return
 	}
+	if r.Request.GetGetStatus() != nil && l.state.IsImplicitlyAborted(id, record) {
+		record.State, record.PrimaryHash = wire.TxnState_ABORTED, id.HashPrimary()
+	}
 	response := l.buildRecordResponse(id, record, nil)
 	if response.Error != nil {
 		r.Reply(response)

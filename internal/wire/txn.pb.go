@@ -1476,9 +1476,12 @@ type AbortRequest struct {
 	// Recorded if the primary's shard has no record yet. May be empty.
 	Participants []uint32 `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// Recorded if this request decides the transaction. May be absent.
-	Reason        *AbortReason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason *AbortReason `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If this request decides the transaction, its record is dropped at the horizon instead of the outcome horizon, so that
+	// refused writes do not accumulate on a full disk. Its absence then proves the abort.
+	ExpiresAtHorizon bool `protobuf:"varint,95,opt,name=expires_at_horizon,json=expiresAtHorizon,proto3" json:"expires_at_horizon,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AbortRequest) Reset() {
@@ -1537,6 +1540,13 @@ func (x *AbortRequest) GetReason() *AbortReason {
 		return x.Reason
 	}
 	return nil
+}
+
+func (x *AbortRequest) GetExpiresAtHorizon() bool {
+	if x != nil {
+		return x.ExpiresAtHorizon
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -2164,12 +2174,13 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x12'\n" +
-	"\x0fprewrite_proofs\x18\x04 \x01(\fR\x0eprewriteProofsJ\x04\b\x1e\x10\x1f\"\xa0\x01\n" +
+	"\x0fprewrite_proofs\x18\x04 \x01(\fR\x0eprewriteProofsJ\x04\b\x1e\x10\x1f\"\xce\x01\n" +
 	"\fAbortRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x121\n" +
-	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reasonJ\x04\b\x05\x10\x06\"G\n" +
+	"\x06reason\x18\x04 \x01(\v2\x19.primakv.wire.AbortReasonR\x06reason\x12,\n" +
+	"\x12expires_at_horizon\x18_ \x01(\bR\x10expiresAtHorizonJ\x04\b\x05\x10\x06\"G\n" +
 	"\x10GetStatusRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\"\xbe\x01\n" +

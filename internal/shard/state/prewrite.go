@@ -44,7 +44,7 @@ func (s *State[A]) applyOnePhase(commitTS keyspace.Timestamp, events *Events[A])
 	}
 	commit := &wire.CommitRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, CommitTs: commitTS}
 	events.Record, events.Err = txnstate.DecideCommit(commit, events.Record, s.watermarks.Horizon)
-	s.storeDecision(events.Prepared.ID(), events)
+	s.storeDecision(events.Prepared.ID(), nil, events)
 	events.Prepared = nil
 }
 

@@ -34,6 +34,12 @@ func (s *State[A]) GetRecord(startTS keyspace.Timestamp) txnstate.Record {
 	}
 }
 
+// IsImplicitlyAborted reports whether the absence of a record proves the abort of id: below the horizon, no shard holds or accepts
+// a lock of it, and a commit would have left a primary record.
+func (s *State[A]) IsImplicitlyAborted(id txnstate.ID, record txnstate.Record) bool {
+	return record.State == wire.TxnState_NONE && s.GetHorizon(id) <= id.StartTS && id.StartTS < s.watermarks.Horizon
+}
+
 func decodeAbortReason(outcome mvcc.Outcome) *wire.AbortReason {
 	if outcome.AbortReason == nil {
 		return nil
@@ -49,21 +55,22 @@ func (s *State[A]) applyDecision(command *wire.ShardCommand, events *Events[A]) 
 	id := GetDecisionID(command)
 	before := s.GetRecord(id.StartTS)
 	if events.Record, events.Err = s.EvaluateDecision(command, before); events.Record.State != before.State {
-		s.storeDecision(id, events)
+		s.storeDecision(id, command.Abort, events)
 	}
 }
 
 // storeDecision stores events.Record as the outcome of id, which had none, and replaces its locks by versions if
-// it committed.
-func (s *State[A]) storeDecision(id txnstate.ID, events *Events[A]) {
+// it committed. abort is the request that has decided it, or nil.
+func (s *State[A]) storeDecision(id txnstate.ID, abort *wire.AbortRequest, events *Events[A]) {
 	record := &events.Record
 	isCommitted, isPrimary := record.State == wire.TxnState_COMMITTED, s.HoldsKey(id.Primary)
+	isRetained := isPrimary && !abort.GetExpiresAtHorizon()
 	abortReason, _ := record.AbortReason.MarshalVT() // The generated encoder never fails.
 	s.store.PutOutcome(mvcc.Outcome{
 		StartTS:      id.StartTS,
 		CommitTS:     record.CommitTS,
 		Committed:    isCommitted,
-		IsPrimary:    isPrimary,
+		IsPrimary:    isRetained,
 		PrimaryHash:  record.PrimaryHash,
 		Digest:       record.Digest,
 		Participants: record.Participants,
@@ -72,7 +79,7 @@ func (s *State[A]) storeDecision(id txnstate.ID, events *Events[A]) {
 	txn := s.locks.GetTxn(id.StartTS)
 	events.IsDecided, events.Decided = true, Decision[A]{StartTS: id.StartTS, IsPrimary: isPrimary, Unlocked: txn}
 	if txn == nil {
-		if isPrimary && id.StartTS < s.watermarks.SafePoint {
+		if isRetained && id.StartTS < s.watermarks.SafePoint {
 			s.lateAborts.add(id.StartTS, s.watermarks.SafePoint)
 		}
 		return
