@@ -44,3 +44,14 @@ func TestHeartbeatRestartsTheTTLForLaterLeaders(t *testing.T) {
 	}
 	require.Equal(t, wire.TxnState_PREPARED, h.leader.state.GetRecord(10).State)
 }
+
+func TestNewLeaderWaitsForTheHeartbeatOfAnAlmostExpiredLock(t *testing.T) {
+	h := newHarness(t)
+	h.runScriptLine("prewrite txn=10 put=(a:1) ttl=4200")
+	h.runFor(4100 * time.Millisecond)
+	h.runScriptLine("change-leader")
+	h.runFor(1900 * time.Millisecond)
+	require.Equal(t, wire.TxnState_PREPARED, h.leader.state.GetRecord(10).State)
+	h.runFor(200 * time.Millisecond)
+	require.Equal(t, wire.TxnState_ABORTED, h.leader.state.GetRecord(10).State)
+}

@@ -28,6 +28,24 @@ func (l *openLoop) startCall() {
 	l.schedule(5*time.Millisecond, l.startCall)
 }
 
+// requireNoBacklog requires that no call has failed, and that the median latency is that of a few syncs.
+func (l *openLoop) requireNoBacklog(t *testing.T) {
+	require.Zero(t, l.failureCount)
+	require.Greater(t, len(l.latencies), 1000)
+	slices.Sort(l.latencies)
+	require.Less(t, l.latencies[len(l.latencies)/2], 100*time.Millisecond)
+}
+
+func TestTransactionsOfSeveralContendedKeysKeepUpWithSlowSyncs(t *testing.T) {
+	t.Parallel()
+	s := startContentionCluster(t)
+	s.settings.syncLatency = 20 * time.Millisecond
+	load := &openLoop{client: s.startClientWithShare(neverDelegate)}
+	load.startCall()
+	s.scheduler.Advance(9 * time.Second)
+	load.requireNoBacklog(t)
+}
+
 func TestRollingRestartFailsNoContendedTransaction(t *testing.T) {
 	for _, syncLatency := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
 		t.Run(syncLatency.String(), func(t *testing.T) {
@@ -44,11 +62,7 @@ func TestRollingRestartFailsNoContendedTransaction(t *testing.T) {
 				require.True(t, s.scheduler.AdvanceUntil(recoveryTimeout, func() bool { return m.node.GetStatus().IsReady }))
 			}
 			s.scheduler.Advance(3 * time.Second)
-			slices.Sort(load.latencies)
-			count := len(load.latencies)
-			t.Logf("%d calls, %d failed: p50 %v, p99 %v, maximum %v", count, load.failureCount, load.latencies[count/2], load.latencies[count*99/100], load.latencies[count-1])
-			require.Greater(t, count, 1000)
-			require.Zero(t, load.failureCount)
+			load.requireNoBacklog(t)
 		})
 	}
 }

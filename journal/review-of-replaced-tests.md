@@ -1,0 +1,98 @@
+# Review of the replaced tests
+
+Generations, continuous trust, the wait queue and the queue's migration deleted or renamed about 170 tests, and changed others. A replaced test must be
+as strict, and a test of a changed promise must keep its safety assertions. A model that wrote none of those changes compared the tests of
+4a1791b with those of ae6182a. The verdicts are model-labelled.
+
+It read the diff of every changed test. Of a deleted file it read the test names and comments, and the bodies where the mechanism remains
+or no successor was evident. It ran no mutation tests on the successors.
+
+## Weaker
+
+| test | what was lost | action |
+| --- | --- | --- |
+| `TestFenceOutlastsAReboot`, `TestStaleVoterOfAForcedElectionElectsNobody` | A recovery does not count a former host's disk. | **A bug that lost writes.** Fixed; see below. |
+| `TestLostCommitIsNotAppliedBelowALaterVersion` | Deleted, although the search for lost commits remains for format 3. | Restored as the script `legacy_fence_later_version`. It passes. |
+| `TestRecoveryOfCurrentDisksLosesNothingUnderRandomFaults` | 15 recoveries instead of 30. | Restored. It passes. |
+| `TestLockedPartitionCount` | Any count of at least 4 was accepted. | It must be 4 or the worker's own. It passes. |
+| `TestNewLeaderWaitsForTheHeartbeatOfAnAlmostExpiredLock` | Its successor compares the TTL with the constant under test, not with 2 s. | Restored. It passes. |
+| scenario `upgrade` | Closed loops replaced a contended open loop that had failed. | `TestRollingRestartFailsNoContendedTransaction` runs such a loop in virtual time; see below. |
+| two cases of `bare_loops` | Limits of 20 s and 28.4 s became 1 and 2 minutes. | Kept. A loop without `WithRetryOf` now commits by chance. The old limits pass on the test's seed, but the second failed on 1 of 8 others. |
+| `TestOverdueCandidateCountsANodeWithoutAReplicaAsEmpty` | Its successor does not depend on `predictVote`. | Not restored. It needed a forced election, and the rule only times a campaign. |
+| `TestModelOfFiveVotersWithAReturnToAFormerHost`, and the model's marker cases | The model has no fences, although they still end the trust in a process that runs on a former host. | Not restored. `second_process_test.go` and `state_test.go` test them, but no exhaustive search does. |
+
+## Changed promises
+
+Each successor keeps the safety assertions, and asserts the new behaviour.
+
+| tests | change |
+| --- | --- |
+| restarts beside a dead node: `multiraft`, `checkRestart`, `restart_peer_down`, `TestCommitsResumeAfterARestartWhileANodeIsDead` | They first wait for the demotion. The limit of 3 s remains. `TestLaggingReplicaWaitsForANodeThatDiedBeforeItsReturn` asserts the wait. |
+| the simulator's `waitForRecovery`, `TestDeadNodeReturnsAfterRecover` | They run `recover` in more states, and those runs accept no loss. The returning node must exit. |
+| the coordinator's aborts, script `proofs`, `TestFailedCommitKeepsItsLocksUntilThePrimaryAnswers` | A secondary is finalized after the primary's answer. |
+| the gateway's `Wait`, script `watch_commit_order`, the texts of IDs | Read tokens; old texts are refused. |
+| slow retry loops in `testdata/contention` | They pass `WithRetryOf`, with equal or lower limits. `TestScanWithoutRetryTokenCommitsBesideInserts` has no successor. |
+| `Abort` beside an unavailable secondary | `unavailable` within the same time, and the outcome is aborted. |
+| script `gc` | The status of a transaction without a record below the horizon is aborted, as `Abort` already answered. |
+| joins with two clusters, padded script values, claims in an outage | An error replaces a guess or `ErrEmpty`. |
+| `GetCounts` beside locked counters of an unmigrated queue | Exact or an error; it was exact. |
+| `TestCountsRepeatTheDiscovery` | No successor, since the layout is private. A partition that a first-version writer adds after the migration is not found: `GetCounts` returned 2 of 3 jobs. The changelog now says so. |
+
+## Obsolete with their mechanism
+
+| tests | property | now in |
+| --- | --- | --- |
+| forced elections, epochs, electors, catch-up | A recovery keeps each surviving entry, splits no group, and no earlier majority serves. | `TestModelWithRecover`, both `generation_test.go`, `TestRecoverHistory` |
+| recovery fences, their broadcast and TTL | No commit with a lost lock. | `TestPrimaryPausedWithItsClockStoppedDoesNotCommitALostLock`, script `seal` |
+| commit search, lost and stale commits | A possible commit is never reported as aborted, and changes no snapshot. | `TestRandomRecoveriesReportEveryPartialTxn`, `settlement_test.go`, script `legacy_fence` |
+| marker windows, evidence of a rollback | A stale disk or process forms no majority. | `TestModel`, `continuity_test.go`, `TestOldDiskWithItsMarkerIsNotTrusted` |
+| `TestRecoveryRepeatsNoNodeIDOrMapVersion` | No two nodes share an ID. | `TestNodeWhoseRegistrationIsLostIsRetired` |
+| turns, series and ages | No starvation or deadlock. | scripts `wait_queue*`, `TestContentionScripts`, `TestSpans` |
+| discovery, listing and recount | Exact counts. | `migration_test.go`, `counts_outage_test.go` |
+| late claims | No job is lost or returned overdue. | `TestUnreturnedClaims` |
+
+All other changes are as strict or stricter. `test/history` is unchanged. The only new `Skip` is for a file system that cannot be mounted.
+
+## `recover` counted a former host's disk
+
+Node 2 returns to a copy from before its last restart, node 1 lags, and node 3 is dead. `recover --lost 3` reported no loss, although only node 3 had
+the last write. The case "later restart" of `TestRecoverCountsNoStaleDisk` failed before the fix.
+
+| option | result |
+| --- | --- |
+| Distrust a log that ends before its node's fence, as a forced election did. | Not built. Each restart now raises a fence before the replica catches up, so lossless recoveries would be refused. |
+| Distrust a log that ends before a fence that all members have acknowledged, and write a record when they have. | It is a proof. But the record cost a sync, and three tests of `multiraft` failed, among them `TestWriteCostsOneSyncAndOneAppendPerReplica`. |
+| The same, stored with the next record. | Chosen. A survivor that restarts before any further write forgets the proof. |
+
+A copy from after the node's last restart is still undetectable without its marker.
+
+After the fix, the last transaction of `TestDamagedShardKeepsNoOtherClosedAfterRecover` got `ErrTxnTooOld`. It took 135 ms at a retention of 50 ms, so that error is
+correct. The test now repeats it once, and only if it has outlasted the retention.
+
+## Failures in a rolling upgrade
+
+The open loop of the scenario ran on real processes, with 3 seeds on a loaded machine. Transactions that failed:
+
+| | with restarts | without |
+| --- | --- | --- |
+| with abandoned locks | 83, 0, 0 | 1, 3, 0 |
+| without | 0, 2, 2 | 0, 0 (2 seeds) |
+
+The first seed suggested that abandoned locks were the cause, which was wrong. The median ranged from 5 to 390 ms, so the simulator had to decide:
+200 transactions per second on 1 to 3 of 16 keys, with a timeout of 2 s and one seed. Each cell has the median in ms, and any failures.
+
+| longest sync | 4a1791b | with restarts | 9835713 | with restarts | 746185a | with restarts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 ms | 9 | 10 | 9 | 10 | 9 | 10 |
+| 15 ms | 16 | 19 | 22 | 170 | 16 | 20 |
+| 20 ms | 20 | 36 | 304 | 852 | 20 | 37 |
+| 30 ms | 71 | 292, 19 failed | 1,618, 120 failed | 1,833, 110 failed | 86 | 1,190, 1 failed |
+
+A restart fails nothing below the capacity of the keys. It lowers that capacity, probably because a commit then needs both remaining disks. The comparison
+also showed that the wait queue had less capacity than the turns for transactions of several keys. d661a9a fixed that; see [wait-queue.md](wait-queue.md) and
+`TestTransactionsOfSeveralContendedKeysKeepUpWithSlowSyncs`. The runs on real processes preceded that fix.
+
+## The resolver storm
+
+Real processes cannot be relied on to start 200 resolvers within 1 ms, so `TestResolverStormOnABusyQueueLeavesNoLock` runs in the simulator. A clock jump expires the
+locks, and the check precedes the first sweep of the idle secondaries. A storm of readers alone must leave those locked, which shows that nothing else cleans up.
