@@ -44,7 +44,7 @@ func TestNodeWithExpiredCertificateLeadsNothingUntilRenewal(t *testing.T) {
 
 	replaceCertificate("6s")
 	server.waitForOutput("reloaded the TLS certificate")
-	leadsNothing := regexp.MustCompile(regexp.QuoteMeta(addresses[2]) + ` +- +live, blocked certificate +6 +0\n`)
+	leadsNothing := regexp.MustCompile(regexp.QuoteMeta(addresses[2]) + ` +- +live, blocked certificate +6 +0 `)
 	var status string
 	waitUntil(t, "the node leads nothing", func() bool {
 		status = cli.run("status").stdout
