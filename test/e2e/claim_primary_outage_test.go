@@ -15,6 +15,10 @@ import (
 	"github.com/primakv/primakv/test/slowtest"
 )
 
+// delayedClaimPayloadSize adds 0.5 s per job to the lock TTL of a claim, which grows with the size of its writes. With
+// the minimum of 50 ms, one late heartbeat on a loaded machine aborts a claim that a test delays for seconds.
+const delayedClaimPayloadSize = 128 << 10
+
 func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
@@ -31,7 +35,7 @@ func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 			running := fmt.Sprintf("{x%d}", queue.LocateEntry(jobqueue.Entry{State: jobqueue.Running, JobID: id}))
 			if isAvailable("j"+string(id[:])) == isRecordAvailable && isAvailable("l"+string(id[:])) && isAvailable(running) {
 				require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) error {
-					_, err := queue.Enqueue(ctx, txn, jobqueue.Job{ID: id, Tenant: tenant, MaxAttempts: 1})
+					_, err := queue.Enqueue(ctx, txn, jobqueue.Job{ID: id, Tenant: tenant, MaxAttempts: 1, Payload: make([]byte, delayedClaimPayloadSize)})
 					return err
 				}))
 				return id

@@ -43,7 +43,7 @@ func checkRenewalInOutage(t *testing.T, isLeaseAvailable bool) (hasRun bool) {
 			outage.isIndexAvailable(jobqueue.Running, 'x', id) != isEntryAvailable {
 			id = jobqueue.NewID()
 		}
-		outage.enqueueJobWithID(jobqueue.Job{ID: id, MaxAttempts: 1})
+		outage.enqueueJobWithID(jobqueue.Job{ID: id, MaxAttempts: 1, Payload: make([]byte, delayedClaimPayloadSize)})
 		return id
 	}
 	availableID, unavailableID := enqueueJob(true, true), enqueueJob(isLeaseAvailable, !isLeaseAvailable)
