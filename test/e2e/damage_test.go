@@ -110,9 +110,15 @@ func TestOnlyReplicaServesWithoutTheTablesOfItsDeferredBlocks(t *testing.T) {
 	t.Parallel()
 	const shard, deferredPrefix = 1, 'c'
 	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 1, ShardCount: 1, ServerArguments: []string{"--memory-limit", "256MiB"}})
+	// A checkpoint defers only the items above the safe point, which this snapshot pins however slow the load and the scan are.
+	snapshot, err := openClient(t, cluster.Endpoints()).Begin(t.Context())
+	require.NoError(t, err)
+	_, err = snapshot.Get(newContext(t), []byte("absent"))
+	require.ErrorIs(t, err, primakv.ErrNotFound)
 	cli.requireSuccess("bench", "load", "--keys", "300000")
 	expectedHash := hashAllEntries(t, cluster.Endpoints())
 	require.NoError(t, cluster.StopNode(0))
+	require.NoError(t, snapshot.Rollback(newContext(t)))
 	require.NoError(t, diskfault.CorruptSSTableFooters(cluster.NodeDirectory(0), shard+1, deferredPrefix))
 	require.NoError(t, cluster.Restart(0))
 	waitUntil(t, "the status reports the damage", func() bool { return strings.Contains(cli.run("status").stdout, "have damaged tables") })
