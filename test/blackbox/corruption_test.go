@@ -1,6 +1,8 @@
 package blackbox
 
 import (
+	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -43,6 +45,25 @@ func countViolations(history []*txnRecord) map[string]int {
 		counts[v.kind]++
 	}
 	return counts
+}
+
+// recordCorruptionTarget commits the transactions that testCorruptions needs, which the random load of a slow run may lack.
+func recordCorruptionTarget(t *testing.T, client *primakv.Client) []*txnRecord {
+	ctx, cancel := context.WithTimeout(t.Context(), livenessTimeout)
+	defer cancel()
+	w := &worker{clients: []*primakv.Client{client}, random: rand.New(rand.NewPCG(*seed, 1<<35))}
+	g := generator{w.random, -1}
+	first, second := g.generateUniqueKey("r"), g.generateUniqueKey("r")
+	for _, p := range []program{
+		{shape: "write-skew", operations: []operation{makeGet(first), makeGet(second), g.generatePut(first), g.generatePut(g.generateUniqueKey("w"))}},
+		{shape: "blind-write", operations: []operation{g.generatePut(first), g.generatePut(g.generateUniqueKey("w"))}},
+	} {
+		for isCommitted := false; !isCommitted; { // recordUpdate rolls some transactions back at random.
+			requireNoError(t, w.recordUpdate(ctx, p))
+			isCommitted = w.history[len(w.history)-1].CannotCommit == ""
+		}
+	}
+	return w.history
 }
 
 // testCorruptions requires each corruption of a recorded history to add a violation.

@@ -68,6 +68,7 @@ func runScenario(t *testing.T, s scenario) {
 	history = append(history, loadHistory...)
 
 	waitUntilUnlocked(t, clients[0])
+	history = append(history, recordCorruptionTarget(t, clients[0])...)
 	queryOutcomes(t, clients[0], history)
 	history = append(history, scanAllKeys(t, c.openClient()))
 	if len(backups) == 0 {
