@@ -154,7 +154,8 @@ func (c *cluster) returnRetiredNode(n *node) {
 // Two of five nodes lose their disks while a third lags, so some shards lose all transactions and others none.
 func TestRecoverReportsPartialTransactions(t *testing.T) {
 	t.Parallel()
-	const txnCount = 100
+	const txnCount, versionRetention = 100, 10 * time.Second
+	startedAt := time.Now()
 	c := startCluster(t, 5, 10)
 	client := c.openClient()
 	snapshot, err := client.Begin(t.Context()) // Its pin keeps the records that the audit compares, however slow the writes are.
@@ -173,6 +174,9 @@ func TestRecoverReportsPartialTransactions(t *testing.T) {
 	for _, wiped := range c.members[:2] {
 		wiped.replaceDisk(t.TempDir())
 	}
+	// After versionRetention the horizon rises to the pin, above the record floor of the stopped node. The audit
+	// then cannot exclude transactions between the two.
+	mayBeBehindHorizon := time.Since(startedAt) >= versionRetention
 	c.startNodes(c.members[:3])
 	c.requireRecoverExitCode(2)
 	output := c.requireRecoverExitCode(0, "--accept-data-loss").stdout
@@ -184,7 +188,11 @@ func TestRecoverReportsPartialTransactions(t *testing.T) {
 	if listedCount := strings.Count(output, "its writes are missing"); partialCount == 0 || listedCount != partialCount {
 		t.Errorf("recover listed %d of %d partly applied transactions, expected all and at least 1:\n%s", listedCount, partialCount, output)
 	}
-	if status := c.run("status").stdout; !strings.Contains(status, fmt.Sprintf("partly applied transactions: %d)", partialCount)) {
+	status := c.run("status").stdout
+	if mayBeBehindHorizon {
+		status = strings.Replace(status, ", and possibly others in that range whose records no longer exist", "", 1)
+	}
+	if !strings.Contains(status, fmt.Sprintf("partly applied transactions: %d)", partialCount)) {
 		t.Errorf("the status lacks the %d partly applied transactions:\n%s", partialCount, status)
 	}
 }
