@@ -48,3 +48,18 @@ At about 3 times the peak, 4a1791b completes about 55% of its best rate. The fau
 
 The first version ran all 1,000 clients in one process. Five of six runs stopped at 22,295 or 22,296 connections and could not read the CPU times, which points to a
 limit of 20,000 descriptors. Their latencies are void, and the shape now has four generators.
+
+| 5,000 txn/s from 1,000 clients on 48 nodes | before | f356585 |
+| --- | --- | --- |
+| p99, ms | 5,964 (82 failed), 680, 684 | 1,278, 1,319, 791 |
+| server µs | 1,696, 2,091, 2,006 | 1,966, 1,964, 2,025 |
+| TCP segments | 37, 41, 40 | 38, 38, 40 |
+| wake-ups | 14, 27, 24 | 21, 22, 26 |
+| connections | 35,700, 20,457, 20,381 | 26,023, 24,478, 22,049 |
+| idle cores | 1.92, 1.82, 1.77 | 2.80, 2.09, 2.29 |
+
+Idle nodes now use about a quarter more CPU at the same 33,000 segments per second. The cause has not been isolated; the checks of continuity and of free space are new.
+
+## Through the gateway
+
+`three-nodes --warmup 3s --duration 7s -- --gateway --workers 128` gave 4,744, 5,181 and 5,547 txn/s before, and 4,767, 5,331 and 5,036 at f356585, whose reads are registered.
