@@ -52,10 +52,52 @@ No range avoids that. The base level is now 1/32 of the disk, with tables in pro
 Only the run on 2 GiB had the merging of levels. The client did not repeat a completion that timed out.
 The directories of the failed cluster started at zero free bytes, and a backup had all their keys. They accepted writes on 448 MiB, but still had under 16 MiB free on 320 MiB, because their log is released only after its checkpoints.
 
+### Whole cycles
+
+These ran on tmpfs. Each job also had a heartbeat, and 8 more workers deleted finished jobs. The times omit the workers' last 20 s of waiting on the empty queue.
+
+| disks | jobs | workers and batch | drain | failed calls | slowest call | the next fill |
+| --- | --- | --- | --- | --- | --- | --- |
+| one node, 2 GiB | 25,332 of 60 KB | 16, 4 | 450 s | 0 | 5.4 s | 21,816 jobs |
+| 128 MiB | 140,550 of 100 B | 16, 20 | 231 s | 0 | 2.6 s | 63,050 jobs |
+| 160 MiB, 8 shards, one node down for the first 17 s | 5,781 of 10 KB | 16, 4 | 91 s | 0 | 2.6 s | 3,062 jobs |
+| 400 MiB, 8 shards | 200 of 1 MB | 4, 1 | 106 s | 0 | 6.4 s | |
+| 400 MiB, 8 shards | 212 of 1 MB | 16, 4 | 60% in 80 s | 15 timeouts of 20 s | | |
+
+With small jobs, one node fell to 17 MiB, and the logs reported blocked storage three times. The next fill was presumably smaller because the outcomes of 300,000 commits stay for an hour.
+A fill ends at each producer's tenth refusal, so its size is noisy.
+
+The pace is not the cause of the slow drain. On 2 GiB, the free space settled at about half of the reserve, so garbage arose as fast as it expired, and a higher rate has little room.
+A job's payload becomes garbage three times. Only a queue format that stores it apart from the state would change that, which was not attempted.
+The last row claims 64 MB at once at under 2 MB/s, so it must exceed 20 s. The router now keeps the message of a leader's interim response, and a cancelled commit reports it: all 15 timeouts named the disk.
+
+## Refused writes used up the reserve
+
+The coordinator aborts a refused transaction, and that record stayed for an hour. 2,000 producers retried without a pause on one node of 128 MiB, which another file had taken far below its reserve.
+
+| version | refusals | free space |
+| --- | --- | --- |
+| The record stays for the outcome retention. | 584,330 in 182 s | 34 to 25 MiB, linearly, or 16 bytes each. At that rate, all writes stop 3 minutes later. |
+| It is dropped at the horizon. | 1,030,189 in 201 s | 35 to 31 MiB |
+| The same | 3,032,212 in 541 s | Between 47 and 42 MiB: 46 after 450 s, and 42 at the end. 16 bytes each would have been 46 MiB. |
+
+The remaining decrease is presumably deleted records that await a compaction. That was not verified.
+Below the horizon, no shard holds or accepts a lock of the transaction, so a missing primary record proves its abort. `GetStatus` now says so, which keeps an abort final without its record.
+
+| rejected, without an attempt | reason |
+| --- | --- |
+| No abort after a refusal | A duplicate of a one-phase prewrite could still commit, and secondaries may hold locks. |
+| The coordinator probes a shard that has refused before. | A gateway commit may have a copy on another node, so only a record can tell its caller that it failed. |
+| A longer delay of refusals | Callers time out, and that abort stores a record too. |
+
+The first run after the change showed no gain, and Pebble's range deletions were suspected. The load generator still had the old client, which sends the abort.
+
 ## Limits
 
-- A drain on these disks makes 0.5 to 2.5 MiB of jobs per second. A paced call that times out does not name the disk.
-- Outcomes, also of refused transactions, stay for an hour. Refusals are delayed by up to 200 ms for that reason, but many producers that never pause could still use up a small reserve until then.
+- A drain makes about 1% of the reserve in payloads per second: 3.2 MiB/s on 2 GiB, and less if another program has taken a part of the reserve. A read that times out behind a paced transaction's lock does not name the disk.
+- The aborts of timeouts, and of `ErrOverloaded` below 16 MiB, still stay for an hour.
 - A program that keeps writing takes what the node frees, and so its ballast.
 - Pebble picks a compaction of level 0 that does not fit again and again, before others.
-- A follower that catches up by the log is not paced. If its peers are full too, it can block, and then needs more space or an empty directory.
+- A follower that catches up by the log is not paced. If its peers are full too, it can block, and then needs more space or an empty directory. The run above did not show that, but a test with
+  an injected free space shows the appends. Refusing them is no fix: the same log carries the watermarks that free the follower's space, and a snapshot must fit beside the old data.
+- A directory that an earlier release has filled has no reserve, and its log is released only after checkpoints that need as much space again.
