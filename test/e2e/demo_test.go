@@ -19,8 +19,7 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	// The demo derives its rate from GOMAXPROCS, and expects those CPUs to be idle. Other tests share them here.
-	result := newCLI(t).withVariable("TMPDIR", directory).withVariable("GOMAXPROCS", "2").run("demo", "--json")
+	result := newCLI(t).withVariable("TMPDIR", directory).run("demo", "--json")
 	require.Zero(t, result.exitCode, "%s", result)
 	require.Contains(t, result.stderr, "killed node")
 
