@@ -109,7 +109,7 @@ func (r *replica) startCheckpoint() {
 	w.checkpointCount++
 	state := r.applied.CloneVT()
 	r.store.copyHardState(state)
-	state.Changes = r.takeChanges()
+	state.Changes, state.Checksums = r.takeChanges(), r.store.listChecksums(state.AppliedIndex)
 	write, end := r.machine.wrapped.BeginCheckpoint()
 	space := w.config.Engine.Space(r.store.space)
 	var committed *wire.ReplicaState

@@ -13,7 +13,8 @@ import (
 //
 // A restored leader may append entries before it learns of its interruption. They have the terms and indexes of other
 // entries that it has forgotten, and Raft would take them for equal. It therefore discards its uncommitted entries, and
-// its followers accept none until it has heard from them. See journal/continuous-trust.md.
+// its followers accept none until it has heard from them. If it crashes first, fork.go finds those entries.
+// See journal/continuous-trust.md.
 
 // stoppedClock is a continuity.Source that shows no interruption.
 type stoppedClock struct{}
@@ -47,6 +48,13 @@ func (r *replica) abandonLedTerm() {
 	for lastIndex > s.commit && s.termAt(lastIndex) == s.ledTerm {
 		lastIndex--
 	}
+	r.discardEntriesAfter(lastIndex)
+}
+
+// discardEntriesAfter restarts Raft as a follower if it shortens the log. It must follow updateStore, and lastIndex must
+// be at least the commit index.
+func (r *replica) discardEntriesAfter(lastIndex uint64) {
+	s := r.store
 	if lastIndex == s.lastIndex() || r.isInstallingSnapshot() || r.worker.isFrozen {
 		return
 	}

@@ -66,6 +66,7 @@ func (r *replica) getCampaign() (recovery.Campaign, bool) {
 
 // receiveVote handles a vote or pre-vote response, the replica's own included.
 func (r *replica) receiveVote(vote *wire.RaftMessage) {
+	r.discardForkAgainstVoter(vote)
 	campaign, isCandidate := r.getCampaign()
 	if vote.Reject {
 		if campaign.IsPreVote {
@@ -153,7 +154,7 @@ func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 	}
 	r.handleReady(ready)
 	if vote != nil {
-		vote.Challenge = request.RunId
+		vote.Challenge, vote.Checksums = request.RunId, r.store.listChecksums(min(request.Index, r.store.lastIndex()))
 		if r.store.isEmpty() {
 			vote.DesiredNodeIds, vote.MapVersion = r.getDesiredNodes(), r.worker.topology.version
 		} else if !r.isVoter(r.id) {

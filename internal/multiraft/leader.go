@@ -89,7 +89,8 @@ func (r *replica) awaitsOwnChange() bool { return r.leadership.changeIndex > r.a
 func (r *replica) beginLeadership() {
 	r.logger.Info("elected leader", "term", r.store.term)
 	r.recovery.RecordElection(r.store.term)
-	r.leadership, r.isLagging, r.store.ledTerm = &leadership{}, false, r.store.term
+	r.leadership, r.isLagging = &leadership{}, false
+	r.store.ledTerm, r.store.authoredTerm = r.store.term, r.store.term
 	r.updatePeers()
 }
 
@@ -205,7 +206,9 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 			message.RecipientLag = r.getLag(p)
 		}
 	}
-	r.send(message)
+	if message.Type != wire.RaftMessageType_RAFT_APPEND || r.addChecksums(message) {
+		r.send(message)
+	}
 }
 
 // receiveFromFollower handles an append or heartbeat response.

@@ -168,6 +168,9 @@ func (s *store) replay(record *wire.LogRecord, position wal.Position, hadGap boo
 	if record.Term > s.term || record.Term == s.term && s.vote == 0 {
 		s.term, s.vote = record.Term, record.Vote
 	}
+	if record.IsAuthor && len(record.Entries) > 0 {
+		s.authoredTerm = max(s.authoredTerm, record.Entries[len(record.Entries)-1].Term)
+	}
 	if s.hasCopiedEntries(record) {
 		return hadGap
 	}

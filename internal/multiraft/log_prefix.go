@@ -7,6 +7,9 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
+// firstLogIndex follows the checkpoint that Bootstrap creates. Its entry is the empty one of a new leader.
+const firstLogIndex = 2
+
 // logPrefix collects, during replay, the retained entries that precede a replica's checkpoint. The replica does not need
 // them, but if it is damaged it can send no snapshot, and they are the only means to update a peer that lags.
 type logPrefix struct {
@@ -33,6 +36,9 @@ func (p *logPrefix) prependTo(s *store) {
 	earlier := p.run.locations[:s.baseIndex-p.run.baseIndex]
 	if len(s.locations) > 0 && earlier[len(earlier)-1].position > s.locations[0].position {
 		return // An incomplete copy of the log has relocated them.
+	}
+	if p.run.baseIndex > firstLogIndex {
+		s.firstComparableIndex = min(p.run.baseIndex+maxChecksumCount, s.baseIndex)
 	}
 	s.baseIndex, s.baseTerm, s.locations = p.run.baseIndex, p.run.baseTerm, slices.Concat(earlier, s.locations)
 }

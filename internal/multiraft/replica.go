@@ -184,6 +184,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 	case r.isWaitingForAppendBudget(), r.disks.refusesAppends && len(message.Entries) > 0:
 	default:
 		r.droppedAppendSize = 0
+		r.discardForkAgainstLeader(message)
 		r.stepAppend(decodeMessage(message))
 	}
 }

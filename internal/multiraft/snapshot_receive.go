@@ -28,6 +28,7 @@ func (r *replica) receiveSnapshotChunk(message *wire.RaftMessage) {
 	if message.Term != r.store.term {
 		return // The chunk is sent again after a heartbeat has raised the term.
 	}
+	r.discardForkAgainstSnapshot(message)
 	chunk, transfer := message.Chunk, r.incoming
 	isSameTerm := transfer != nil && transfer.term == message.Term
 	switch {

@@ -40,10 +40,16 @@ type store struct {
 	recordPosition     wal.Position
 
 	ledTerm uint64 // The last term in which this process has led the group, or 0.
+	// authoredTerm is the last term in which any process has appended to this log as a leader, or 0.
+	authoredTerm uint64
 
 	// The entry before the first. Invariant: baseIndex <= checkpoint.AppliedIndex <= commit.
 	baseIndex, baseTerm uint64
 	locations           []entryLocation // Invariant: positions never fall as the index rises.
+
+	baseChecksums *wire.EntryChecksums // Immutable. The last entries through baseIndex, as far as they are known.
+	// firstComparableIndex is the lowest index for which listChecksums needs no entry that was released before the start.
+	firstComparableIndex uint64
 
 	cache                 []*raftpb.Entry // A suffix of the log. Invariant: it includes the unsynced entries.
 	cacheSize, cacheLimit int
@@ -58,6 +64,7 @@ type entryLocation struct {
 	position  wal.Position
 	entryType raftpb.EntryType
 	dataSize  uint32
+	checksum  uint32
 }
 
 func (l *entryLocation) isLarge() bool {
@@ -65,14 +72,17 @@ func (l *entryLocation) isLarge() bool {
 }
 
 func newEntryLocation(entry *raftpb.Entry, position wal.Position) entryLocation {
-	return entryLocation{term: entry.GetTerm(), position: position, entryType: entry.GetType(), dataSize: uint32(len(entry.Data))}
+	return entryLocation{
+		term: entry.GetTerm(), position: position, entryType: entry.GetType(), dataSize: uint32(len(entry.Data)),
+		checksum: computeEntryChecksum(int32(entry.GetType()), entry.Data),
+	}
 }
 
 func newStore(config *Config, space engine.SpaceID, checkpoint *wire.ReplicaState) *store {
 	return &store{
 		group: checkpoint.Group, space: space, log: config.Log, checkpoint: checkpoint,
 		term: checkpoint.Term, vote: checkpoint.Vote, commit: checkpoint.AppliedIndex, fence: recovery.DecodeFence(checkpoint),
-		baseIndex: checkpoint.AppliedIndex, baseTerm: checkpoint.AppliedTerm,
+		baseIndex: checkpoint.AppliedIndex, baseTerm: checkpoint.AppliedTerm, baseChecksums: checkpoint.Checksums,
 		cacheLimit: config.Timing.EntryCacheBytes,
 	}
 }
@@ -122,7 +132,7 @@ func (s *store) makeRecord(entries []*raftpb.Entry) *wire.LogRecord {
 		FenceTerm: s.fence.Term, FenceIndex: s.fence.Index, NodeFences: s.fence.NodeFences,
 	}
 	if len(entries) > 0 {
-		record.FirstIndex = entries[0].GetIndex()
+		record.FirstIndex, record.IsAuthor = entries[0].GetIndex(), entries[len(entries)-1].GetTerm() == s.authoredTerm
 	}
 	return record
 }
@@ -158,6 +168,7 @@ func (s *store) truncatePrefix(maxIndex uint64, position wal.Position) {
 		return
 	}
 	count := sort.Search(int(maxIndex-s.baseIndex), func(offset int) bool { return s.locations[offset].position >= position })
+	s.baseChecksums = s.listChecksums(s.baseIndex + uint64(count))
 	s.baseTerm = s.termAt(s.baseIndex + uint64(count))
 	s.baseIndex += uint64(count)
 	s.locations = s.locations[count:]

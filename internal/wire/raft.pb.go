@@ -391,8 +391,11 @@ type RaftMessage struct {
 	// If not 0: a process of the recipient's node, and a time that its clock has reached unless it was interrupted.
 	RecipientProcessId uint32 `protobuf:"fixed32,65,opt,name=recipient_process_id,json=recipientProcessId,proto3" json:"recipient_process_id,omitempty"`
 	MinRecipientTimeMs uint64 `protobuf:"varint,66,opt,name=min_recipient_time_ms,json=minRecipientTimeMs,proto3" json:"min_recipient_time_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In an append whose log_term is an earlier term: the entries through index. In a vote or pre-vote response: the
+	// sender's last entries within the candidate's log.
+	Checksums     *EntryChecksums `protobuf:"bytes,72,opt,name=checksums,proto3" json:"checksums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -684,6 +687,75 @@ func (x *RaftMessage) GetMinRecipientTimeMs() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetChecksums() *EntryChecksums {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+// The content of consecutive entries of one term.
+type EntryChecksums struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The CRC-32C of each entry's data, continued from its type.
+	Values        []uint32 `protobuf:"fixed32,3,rep,packed,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryChecksums) Reset() {
+	*x = EntryChecksums{}
+	mi := &file_wire_raft_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryChecksums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryChecksums) ProtoMessage() {}
+
+func (x *EntryChecksums) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryChecksums.ProtoReflect.Descriptor instead.
+func (*EntryChecksums) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EntryChecksums) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryChecksums) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *EntryChecksums) GetValues() []uint32 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // NodeFence is a log position that a trusted replica on one node must have reached.
 type NodeFence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -697,7 +769,7 @@ type NodeFence struct {
 
 func (x *NodeFence) Reset() {
 	*x = NodeFence{}
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +781,7 @@ func (x *NodeFence) String() string {
 func (*NodeFence) ProtoMessage() {}
 
 func (x *NodeFence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +794,7 @@ func (x *NodeFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeFence.ProtoReflect.Descriptor instead.
 func (*NodeFence) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeFence) GetNodeId() uint32 {
@@ -758,7 +830,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +842,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +855,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{2}
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -831,7 +903,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +915,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +928,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{3}
+	return file_wire_raft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -931,7 +1003,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1015,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1028,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{4}
+	return file_wire_raft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -1011,7 +1083,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1095,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1108,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+	return file_wire_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordRequest) GetPageId() uint64 {
@@ -1089,7 +1161,7 @@ type RecordResponse struct {
 
 func (x *RecordResponse) Reset() {
 	*x = RecordResponse{}
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1173,7 @@ func (x *RecordResponse) String() string {
 func (*RecordResponse) ProtoMessage() {}
 
 func (x *RecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1186,7 @@ func (x *RecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordResponse.ProtoReflect.Descriptor instead.
 func (*RecordResponse) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+	return file_wire_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordResponse) GetPageId() uint64 {
@@ -1166,7 +1238,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1250,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1263,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{7}
+	return file_wire_raft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordPage) GetState() *ReplicaState {
@@ -1226,7 +1298,7 @@ type ChangeStep struct {
 
 func (x *ChangeStep) Reset() {
 	*x = ChangeStep{}
-	mi := &file_wire_raft_proto_msgTypes[8]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1310,7 @@ func (x *ChangeStep) String() string {
 func (*ChangeStep) ProtoMessage() {}
 
 func (x *ChangeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[8]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1323,7 @@ func (x *ChangeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStep.ProtoReflect.Descriptor instead.
 func (*ChangeStep) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{8}
+	return file_wire_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeStep) GetStart() []byte {
@@ -1295,14 +1367,16 @@ type ReplicaState struct {
 	FenceIndex uint64       `protobuf:"varint,14,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	NodeFences []*NodeFence `protobuf:"bytes,16,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
 	// In ascending order. If it is empty, any record may have changed at applied_index. A snapshot omits it.
-	Changes       []*ChangeStep `protobuf:"bytes,30,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*ChangeStep `protobuf:"bytes,30,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The last entries through applied_index, if they are known.
+	Checksums     *EntryChecksums `protobuf:"bytes,18,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_wire_raft_proto_msgTypes[9]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1388,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[9]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1401,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{9}
+	return file_wire_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaState) GetFormatVersion() uint32 {
@@ -1449,6 +1523,13 @@ func (x *ReplicaState) GetChanges() []*ChangeStep {
 	return nil
 }
 
+func (x *ReplicaState) GetChecksums() *EntryChecksums {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 // LogRecord is one record of the write-ahead log.
 type LogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1462,16 +1543,18 @@ type LogRecord struct {
 	FirstIndex uint64       `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	Entries    []*RaftEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// As in ReplicaState.
-	FenceTerm     uint64       `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	FenceIndex    uint64       `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	NodeFences    []*NodeFence `protobuf:"bytes,11,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
+	FenceTerm  uint64       `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	FenceIndex uint64       `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	NodeFences []*NodeFence `protobuf:"bytes,11,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
+	// The replica has appended the last of entries as a leader.
+	IsAuthor      bool `protobuf:"varint,12,opt,name=is_author,json=isAuthor,proto3" json:"is_author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_raft_proto_msgTypes[10]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1566,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[10]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1579,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{10}
+	return file_wire_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogRecord) GetFormatVersion() uint32 {
@@ -1569,6 +1652,13 @@ func (x *LogRecord) GetNodeFences() []*NodeFence {
 	return nil
 }
 
+func (x *LogRecord) GetIsAuthor() bool {
+	if x != nil {
+		return x.IsAuthor
+	}
+	return false
+}
+
 // ReplicaStatus is one replica's view of its group.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1614,7 +1704,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_raft_proto_msgTypes[11]
+	mi := &file_wire_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1716,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[11]
+	mi := &file_wire_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1729,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{11}
+	return file_wire_raft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1793,7 +1883,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xd9\v\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x95\f\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1840,7 +1930,13 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x11sender_process_id\x18? \x01(\aR\x0fsenderProcessId\x12$\n" +
 	"\x0esender_time_ms\x18@ \x01(\x04R\fsenderTimeMs\x120\n" +
 	"\x14recipient_process_id\x18A \x01(\aR\x12recipientProcessId\x121\n" +
-	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMsJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"N\n" +
+	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMs\x12:\n" +
+	"\tchecksums\x18H \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksumsJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"]\n" +
+	"\x0eEntryChecksums\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x16\n" +
+	"\x06values\x18\x03 \x03(\aR\x06values\"N\n" +
 	"\tNodeFence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1886,7 +1982,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"ChangeStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc3\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xff\x04\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -1910,7 +2006,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"fenceIndex\x128\n" +
 	"\vnode_fences\x18\x10 \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x122\n" +
-	"\achanges\x18\x1e \x03(\v2\x18.primakv.wire.ChangeStepR\achangesJ\x04\b\x0f\x10\x10\"\xdc\x02\n" +
+	"\achanges\x18\x1e \x03(\v2\x18.primakv.wire.ChangeStepR\achanges\x12:\n" +
+	"\tchecksums\x18\x12 \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksumsJ\x04\b\x0f\x10\x10\"\xf9\x02\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
@@ -1925,7 +2022,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vfence_index\x18\t \x01(\x04R\n" +
 	"fenceIndex\x128\n" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
-	"nodeFencesJ\x04\b\n" +
+	"nodeFences\x12\x1b\n" +
+	"\tis_author\x18\f \x01(\bR\bisAuthorJ\x04\b\n" +
 	"\x10\v\"\xf1\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -2008,7 +2106,7 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_raft_proto_goTypes = []any{
 	(FollowerLag)(0),       // 0: primakv.wire.FollowerLag
 	(RaftMessageType)(0),   // 1: primakv.wire.RaftMessageType
@@ -2016,43 +2114,46 @@ var file_wire_raft_proto_goTypes = []any{
 	(SnapshotResult)(0),    // 3: primakv.wire.SnapshotResult
 	(ReplicaRole)(0),       // 4: primakv.wire.ReplicaRole
 	(*RaftMessage)(nil),    // 5: primakv.wire.RaftMessage
-	(*NodeFence)(nil),      // 6: primakv.wire.NodeFence
-	(*RaftEntry)(nil),      // 7: primakv.wire.RaftEntry
-	(*SnapshotChunk)(nil),  // 8: primakv.wire.SnapshotChunk
-	(*SnapshotAck)(nil),    // 9: primakv.wire.SnapshotAck
-	(*RecordRequest)(nil),  // 10: primakv.wire.RecordRequest
-	(*RecordResponse)(nil), // 11: primakv.wire.RecordResponse
-	(*RecordPage)(nil),     // 12: primakv.wire.RecordPage
-	(*ChangeStep)(nil),     // 13: primakv.wire.ChangeStep
-	(*ReplicaState)(nil),   // 14: primakv.wire.ReplicaState
-	(*LogRecord)(nil),      // 15: primakv.wire.LogRecord
-	(*ReplicaStatus)(nil),  // 16: primakv.wire.ReplicaStatus
-	(*HealthProbe)(nil),    // 17: primakv.wire.HealthProbe
+	(*EntryChecksums)(nil), // 6: primakv.wire.EntryChecksums
+	(*NodeFence)(nil),      // 7: primakv.wire.NodeFence
+	(*RaftEntry)(nil),      // 8: primakv.wire.RaftEntry
+	(*SnapshotChunk)(nil),  // 9: primakv.wire.SnapshotChunk
+	(*SnapshotAck)(nil),    // 10: primakv.wire.SnapshotAck
+	(*RecordRequest)(nil),  // 11: primakv.wire.RecordRequest
+	(*RecordResponse)(nil), // 12: primakv.wire.RecordResponse
+	(*RecordPage)(nil),     // 13: primakv.wire.RecordPage
+	(*ChangeStep)(nil),     // 14: primakv.wire.ChangeStep
+	(*ReplicaState)(nil),   // 15: primakv.wire.ReplicaState
+	(*LogRecord)(nil),      // 16: primakv.wire.LogRecord
+	(*ReplicaStatus)(nil),  // 17: primakv.wire.ReplicaStatus
+	(*HealthProbe)(nil),    // 18: primakv.wire.HealthProbe
 }
 var file_wire_raft_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
-	7,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	8,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
 	2,  // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
-	6,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
-	8,  // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
-	9,  // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
-	17, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
+	7,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
+	9,  // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
+	10, // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
+	18, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
 	0,  // 7: primakv.wire.RaftMessage.recipient_lag:type_name -> primakv.wire.FollowerLag
-	10, // 8: primakv.wire.RaftMessage.record_request:type_name -> primakv.wire.RecordRequest
-	11, // 9: primakv.wire.RaftMessage.record_response:type_name -> primakv.wire.RecordResponse
-	14, // 10: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	3,  // 11: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	14, // 12: primakv.wire.RecordPage.state:type_name -> primakv.wire.ReplicaState
-	6,  // 13: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
-	13, // 14: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
-	7,  // 15: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	6,  // 16: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
-	4,  // 17: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 8: primakv.wire.RaftMessage.record_request:type_name -> primakv.wire.RecordRequest
+	12, // 9: primakv.wire.RaftMessage.record_response:type_name -> primakv.wire.RecordResponse
+	6,  // 10: primakv.wire.RaftMessage.checksums:type_name -> primakv.wire.EntryChecksums
+	15, // 11: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	3,  // 12: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	15, // 13: primakv.wire.RecordPage.state:type_name -> primakv.wire.ReplicaState
+	7,  // 14: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
+	14, // 15: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
+	6,  // 16: primakv.wire.ReplicaState.checksums:type_name -> primakv.wire.EntryChecksums
+	8,  // 17: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	7,  // 18: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
+	4,  // 19: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -2067,7 +2168,7 @@ func file_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
