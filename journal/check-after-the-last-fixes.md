@@ -14,9 +14,10 @@ A second recovery came before a replacement had its replicas, and left one voter
 The metadata group and 5 of 6 shards then had no leader when the check timed out after 60 s.
 
 - Cause: an interrupted single voter distrusts its own disk until another `recover`. [generations.md](generations.md) accepts that for a restart. A pause suffices too, and the README's known issues omit it.
-  The checker ran no further `recover`. It also reported 8 missed waits, of which 2 were read; those ended during the outage.
+  The checker ran no further `recover`. It also reported 8 missed waits; the 2 that it printed ended during the outage.
 - For three shards, `status` advised waiting for an election that cannot succeed. It diagnoses a single voter only if no learner is recovering too.
-- **Unexplained:** that node's replica of shard 5 stayed at applied index 2403 with commit index 2404 for over a minute. `status` reported blocked storage and advised a disk repair, without any disk fault.
+- That node's replica of shard 5 stayed at applied index 2403 with commit index 2404 for over a minute. `status` reported blocked storage and advised a disk repair, without any disk fault.
+  The probable cause, from reading alone: `queueApply` sets neither `isDue` nor a timer on a leader, so an entry that is queued just before a step-down waits for the next commit.
 
 ## Review
 
