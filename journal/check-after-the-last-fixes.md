@@ -41,3 +41,9 @@ The refusal is on the safe side. It was not compared with the parent of efb88d6.
 | A recovery may abort a snapshot. | Legitimate: `docs/protocol.md` says so, and only that message is exempt. |
 | The second attempt of an `Update` may read early. | Legitimate, for a documented promise that is weaker than in 4a1791b. Committed and confirmed attempts are checked as before. The rule exempts any second attempt, the protocol only one after a conflict. |
 | The blackout fault first waits for readiness. | Legitimate: it had killed a node while a replacement was joining, a double failure that `docs/operations.md` excludes. It also sleeps 2 s, because a cluster of two nodes already reports readiness. |
+
+## False refusals of `recover`
+
+Of 2,500 simulator seeds from 8301000, three ended with a refusal although no disk was stale. The first plan is made while the groups run, and compared one node's
+last entry with a fence that a slower node described seconds later. `recover` now inspects once more before it refuses. Comparing only after the freeze would be exact,
+but would pause the cluster for a refusal, and `--dry-run` would miss a stale disk. Seed 8302708 took 5.9 s to resume after a restart beside a dead node; its cause is unknown.

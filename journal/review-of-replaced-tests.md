@@ -67,7 +67,8 @@ the last write. The case "later restart" of `TestRecoverCountsNoStaleDisk` faile
 A copy from after the node's last restart is still undetectable without its marker.
 
 After the fix, the last transaction of `TestDamagedShardKeepsNoOtherClosedAfterRecover` got `ErrTxnTooOld`. It took 135 ms at a retention of 50 ms, so that error is
-correct. The test now repeats it once, and only if it has outlasted the retention.
+correct. Repeating it once was not enough: the second attempt took 103 ms. The test now has a retention of 1 s, and again requires the first attempt to commit.
+That change has had no independent check.
 
 ## Failures in a rolling upgrade
 

@@ -89,6 +89,8 @@ type Run struct {
 	done   func(Result, error) // nil once the run has ended.
 	result Result
 
+	hasInspectedTwice bool
+
 	newestMap     *wire.ClusterMap
 	inspections   map[uint32]inspection // By node ID.
 	damagedShards []keyspace.GroupID    // See listDamagedShards.
@@ -163,6 +165,11 @@ func (r *Run) checkPlan() {
 	switch _, err := r.makePlan(generation); {
 	case generation > keyspace.MaxGeneration:
 		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
+	case errors.As(err, new(*DataLossError)) && !r.hasInspectedTwice:
+		// The groups still run, so a log appears stale if a slower node has described a later fence.
+		r.hasInspectedTwice, r.result, r.survivors = true, Result{}, nil
+		clear(r.inspections)
+		r.inspect(r.continueWith(r.checkPlan))
 	case err != nil || r.config.IsDryRun:
 		r.finish(err)
 	default:

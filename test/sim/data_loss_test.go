@@ -192,6 +192,7 @@ func isLossReported(reports []*wire.LossReport, shard keyspace.GroupID, commitTS
 func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
 	s := newSimulation(1, nil)
 	s.settings.startsWithTwoNodes, s.settings.nodeCount, s.settings.shardCount, s.settings.memoryLimit = false, 3, 2, 16<<10
+	s.settings.versionRetention = time.Second // The final transaction has one attempt, which scans for over 100 ms.
 	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
 	require.NoError(t, s.createCluster())
 	writer := s.startClient()
@@ -230,10 +231,5 @@ func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
 	s.scheduler.Advance(30 * time.Second)
 	_, err = s.recoverCluster(generation.Config{})
 	require.NoError(t, err, s.describeReplicas())
-	startedAt := s.scheduler.Now()
-	if err = s.commitFinalTxn(); errors.Is(err, coordinator.ErrTxnTooOld) {
-		require.Greater(t, s.scheduler.Now()-startedAt, s.settings.versionRetention)
-		err = s.commitFinalTxn()
-	}
-	require.NoError(t, err)
+	require.NoError(t, s.commitFinalTxn())
 }

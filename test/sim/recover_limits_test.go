@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+// In these runs, a slow node describes its logs seconds after another, which then appears to be stale.
+func TestRecoverTakesNoEarlyInspectionForAStaleDisk(t *testing.T) {
+	for _, seed := range []uint64{8301353, 8301444, 8302802} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, Run(seed, nil).Err)
+		})
+	}
+}
+
+func TestOnlyVoterResumesAfterARestart(t *testing.T) {
+	s := newSimulation(1, nil)
+	s.settings.startsWithTwoNodes, s.settings.nodeCount = false, 3
+	require.NoError(t, s.createCluster())
+	for _, m := range s.machines[:2] {
+		m.killProcess()
+		m.isLost = true
+	}
+	_, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, s.machines[:2]...)
+	require.NoError(t, err)
+	require.NoError(t, s.waitUntil(time.Minute, s.commitFinalTxn))
+
+	s.machines[2].killProcess()
+	s.machines[2].start()
+	knownbug.Expect(t, s.waitUntil(time.Minute, s.commitFinalTxn))
+
+	_, err = s.recoverCluster(generation.Config{})
+	require.NoError(t, err)
+	require.NoError(t, s.waitUntil(time.Minute, s.commitFinalTxn))
+}
+
+func TestRestartBesideADeadNodeResumesInTimeUnderRandomFaults(t *testing.T) {
+	err := Run(8302708, nil).Err
+	if err != nil {
+		require.ErrorContains(t, err, "restarted while")
+	}
+	knownbug.ExpectRace(t, err) // A change of any message alters the seed's schedule.
+}
