@@ -45,5 +45,5 @@ The refusal is on the safe side. It was not compared with the parent of efb88d6.
 ## False refusals of `recover`
 
 Of 2,500 simulator seeds from 8301000, three ended with a refusal although no disk was stale. The first plan is made while the groups run, and compared one node's
-last entry with a fence that a slower node described seconds later. `recover` now inspects once more before it refuses. Comparing only after the freeze would be exact,
+last entry with a fence that a slower node described seconds later. `recover` now inspects once more before it refuses. A restart in between voids the plan, with an error that names the shards; without one, a replica stops reporting lost state only by catching up. Comparing only after the freeze would be exact,
 but would pause the cluster for a refusal, and `--dry-run` would miss a stale disk. Seed 8302708 took 5.9 s to resume after a restart beside a dead node; its cause is unknown.

@@ -68,7 +68,9 @@ A copy from after the node's last restart is still undetectable without its mark
 
 After the fix, the last transaction of `TestDamagedShardKeepsNoOtherClosedAfterRecover` got `ErrTxnTooOld`. It took 135 ms at a retention of 50 ms, so that error is
 correct. Repeating it once was not enough: the second attempt took 103 ms. The test now has a retention of 1 s, and again requires the first attempt to commit.
-That change has had no independent check.
+A second model found it as strict as the original.
+
+`TestDemo` fell behind its 4,000 txn/s before its fault, beside the parallel tests of its package. A lower rate was tried and undone. It now runs sequentially, with its load and assertions unchanged.
 
 ## Failures in a rolling upgrade
 

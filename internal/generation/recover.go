@@ -89,7 +89,7 @@ type Run struct {
 	done   func(Result, error) // nil once the run has ended.
 	result Result
 
-	hasInspectedTwice bool
+	hasInspectedTwice bool // See inspectAgain.
 
 	newestMap     *wire.ClusterMap
 	inspections   map[uint32]inspection // By node ID.
@@ -166,16 +166,31 @@ func (r *Run) checkPlan() {
 	case generation > keyspace.MaxGeneration:
 		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
 	case errors.As(err, new(*DataLossError)) && !r.hasInspectedTwice:
-		// The groups still run, so a log appears stale if a slower node has described a later fence.
-		r.hasInspectedTwice, r.result, r.survivors = true, Result{}, nil
-		clear(r.inspections)
-		r.inspect(r.continueWith(r.checkPlan))
+		r.inspectAgain()
 	case err != nil || r.config.IsDryRun:
 		r.finish(err)
 	default:
 		r.promise = &wire.GenerationPromise{Generation: generation, RunId: r.config.Loop.Rand().Uint64()}
 		r.freeze()
 	}
+}
+
+// inspectAgain confirms a possible loss. The groups still run, so a log appears stale if a slower node has described a later fence.
+// A restart in between voids the plan, because it may have erased the evidence.
+func (r *Run) inspectAgain() {
+	inspections, survivors, result := r.inspections, r.survivors, r.result
+	r.hasInspectedTwice, r.inspections, r.survivors, r.result = true, map[uint32]inspection{}, nil, Result{}
+	hasRestarted := func(node *wire.Node) bool {
+		return r.inspections[node.Id].GetReport().GetProcessId() != inspections[node.Id].GetReport().GetProcessId()
+	}
+	r.inspect(r.continueWith(func() {
+		if slices.ContainsFunc(survivors, hasRestarted) {
+			r.finish(fmt.Errorf("the plan is void: a node has restarted since the disks appeared to lack acknowledged writes of %s; "+
+				"nothing was changed; name any node that runs on an old copy in --lost, and repeat the command", clusterstatus.NameGroups(result.LossyShards)))
+		} else {
+			r.checkPlan()
+		}
+	}))
 }
 
 func (r *Run) freeze() {
