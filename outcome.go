@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/txnid"
 )
 
 // Timestamp orders transactions. It has no relation to any clock.
@@ -19,16 +20,16 @@ type TxnID struct {
 	StartTS Timestamp // The timestamp of the transaction's snapshot.
 	Primary []byte    // The key whose shard records the outcome.
 
-	cluster        coordinator.ClusterTag
+	cluster        txnid.ClusterTag
 	isPrimaryFirst bool
 }
 
-func exportTxnID(id coordinator.TxnID) TxnID {
+func exportTxnID(id txnid.ID) TxnID {
 	return TxnID{StartTS: id.StartTS, Primary: id.Primary, cluster: id.Cluster, isPrimaryFirst: id.IsPrimaryFirst}
 }
 
-func (id TxnID) unwrap() coordinator.TxnID {
-	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster, IsPrimaryFirst: id.isPrimaryFirst}
+func (id TxnID) unwrap() txnid.ID {
+	return txnid.ID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster, IsPrimaryFirst: id.isPrimaryFirst}
 }
 
 // String returns the text form.
@@ -39,7 +40,7 @@ func (id TxnID) MarshalText() ([]byte, error) { return []byte(id.String()), nil 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (id *TxnID) UnmarshalText(text []byte) error {
-	parsed, err := coordinator.ParseTxnID(string(text))
+	parsed, err := txnid.Parse(string(text))
 	if err == nil {
 		*id = exportTxnID(parsed)
 	}
@@ -47,7 +48,7 @@ func (id *TxnID) UnmarshalText(text []byte) error {
 }
 
 // PreparedTxn is the result of Prepare. Its text form lets another process commit it, on the same cluster.
-type PreparedTxn struct{ prepared coordinator.PreparedTxn }
+type PreparedTxn struct{ prepared txnid.Prepared }
 
 // String returns the text form.
 func (p PreparedTxn) String() string { return p.prepared.String() }
@@ -57,7 +58,7 @@ func (p PreparedTxn) MarshalText() ([]byte, error) { return []byte(p.String()), 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (p *PreparedTxn) UnmarshalText(text []byte) error {
-	parsed, err := coordinator.ParsePreparedTxn(string(text))
+	parsed, err := txnid.ParsePrepared(string(text))
 	if err == nil {
 		p.prepared = parsed
 	}

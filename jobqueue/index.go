@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/queue/layout"
+	"github.com/primakv/primakv/internal/queue/payloadmemory"
 )
 
 // indexedJob is an index entry with the records that it refers to.
@@ -26,7 +27,22 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		return nil, true, nil
 	}
 	defer filter.recordHead()
+	hasHeader := false
+	if state == Ready && len(start) > len(prefix) {
+		values, err := txn.BatchGet(ctx, [][]byte{prefix})
+		if err != nil {
+			return nil, false, err
+		}
+		hasHeader = values[0] != nil
+	}
 	for filter.passedCount < maxPassedCount {
+		if hasHeader {
+			if limit, err = q.acquireRunningSlots(ctx, txn, tenant, limit); limit == 0 {
+				q.getCluster(getClient(txn)).passedHeads.blockPartition(prefix)
+				return nil, false, err
+			}
+			hasHeader = false
+		}
 		var entries []layout.StoredEntry
 		var lastKey []byte
 		for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: limit + filter.passedCount, SkipLocked: true}) {
@@ -37,7 +53,7 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 			if entry, ok := q.keys.DecodeEntry(state, pair.Key, pair.Value); ok && filter.acceptsEntry(entry) {
 				entries = append(entries, entry)
 			}
-			if lastKey = pair.Key; len(entries) == limit {
+			if lastKey, hasHeader = pair.Key, state == Ready && len(pair.Key) == len(prefix); hasHeader || len(entries) == limit {
 				break
 			}
 		}
@@ -60,14 +76,26 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 	return nil, filter.mayHideJob(), nil
 }
 
-// listRecordKeys appends the keys that decide whether entry is valid. The record of a Finished or
-// Dead job never changes, so deleting it needs no read.
-func (q *Queue) listRecordKeys(keys [][]byte, entry layout.StoredEntry) [][]byte {
+// countRecordKeys returns how many of the job record and the lease decide whether entry is valid. The record of a
+// Finished or Dead job never changes, so deleting it needs no read.
+func countRecordKeys(entry layout.StoredEntry) int {
 	switch {
 	case entry.State == Running:
-		return append(keys, q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendLease(nil, entry.JobID[:]))
+		return 2
 	case entry.State == Ready || entry.IsVersion1:
-		return append(keys, q.keys.AppendJob(nil, entry.JobID[:]))
+		return 1
+	}
+	return 0
+}
+
+// listRecordKeys appends the keys that countRecordKeys counts.
+func (q *Queue) listRecordKeys(keys [][]byte, entry layout.StoredEntry) [][]byte {
+	count := countRecordKeys(entry)
+	if count > 0 {
+		keys = append(keys, q.keys.AppendJob(nil, entry.JobID[:]))
+	}
+	if count > 1 {
+		keys = append(keys, q.keys.AppendLease(nil, entry.JobID[:]))
 	}
 	return keys
 }
@@ -75,18 +103,27 @@ func (q *Queue) listRecordKeys(keys [][]byte, entry layout.StoredEntry) [][]byte
 // readIndexedJobs returns the jobs of the valid entries, in one round trip, and repairs the others.
 func (q *Queue) readIndexedJobs(ctx context.Context, txn Txn, entries []layout.StoredEntry, now time.Time) ([]indexedJob, error) {
 	var keys [][]byte
-	offsets := make([]int, len(entries)+1)
-	for index, entry := range entries {
-		keys = q.listRecordKeys(keys, entry)
-		offsets[index+1] = len(keys)
+	payloadSize := 0
+	for _, entry := range entries {
+		keys, payloadSize = q.listRecordKeys(keys, entry), payloadSize+entry.PayloadSize
+	}
+	if err := payloadmemory.Reserve(ctx, payloadSize); err != nil {
+		return nil, err
 	}
 	values, err := txn.BatchGet(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
+	return q.checkEntries(ctx, txn, entries, values, now)
+}
+
+// checkEntries is readIndexedJobs after the read. values starts with those of the record keys of entries.
+func (q *Queue) checkEntries(ctx context.Context, txn Txn, entries []layout.StoredEntry, values [][]byte, now time.Time) ([]indexedJob, error) {
 	jobs := make([]indexedJob, 0, len(entries))
-	for index, entry := range entries {
-		indexed, defect := checkEntry(entry, values[offsets[index]:offsets[index+1]])
+	for _, entry := range entries {
+		count := countRecordKeys(entry)
+		indexed, defect := checkEntry(entry, values[:count])
+		values = values[count:]
 		if defect == noDefect {
 			jobs = append(jobs, indexed)
 		} else if err := q.repairEntry(ctx, txn, indexed, defect, now); err != nil {
@@ -141,7 +178,7 @@ func (q *Queue) repairEntry(ctx context.Context, txn Txn, indexed indexedJob, de
 	if defect == unreadableRecord {
 		to = Entry{Dead, now, from.JobID, from.Tenant}
 	}
-	if err := q.moveEntry(ctx, txn, from, to, 0); err != nil || indexed.lease == (Lease{}) {
+	if err := q.moveEntry(ctx, txn, from, to, &Job{}); err != nil || indexed.lease == (Lease{}) {
 		return err
 	}
 	return checkWrites(ctx, txn, txn.Delete(q.keys.AppendLease(buffers.key, from.JobID[:])))
@@ -152,9 +189,9 @@ func (q *Queue) locateSharedEntry(entry Entry) layout.StoredEntry {
 	return layout.StoredEntry{Entry: layout.Entry(entry), Key: q.keys.AppendSharedEntry(nil, layout.Entry(entry))}
 }
 
-// moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
-// new job, and to is zero for a deleted one. payloadSize matters only if to is Ready.
-func (q *Queue) moveEntry(ctx context.Context, txn Txn, from layout.StoredEntry, to Entry, payloadSize int) error {
+// moveEntry replaces the index entry of job, and adjusts its timer and its tenant's counters. from is zero for a
+// new job, and to is zero for a deleted one. job may be zero if neither is a valid Ready entry.
+func (q *Queue) moveEntry(ctx context.Context, txn Txn, from layout.StoredEntry, to Entry, job *Job) error {
 	partition, err := q.preparePartition(ctx, txn, Entry(from.Entry), to)
 	buffers := acquireBuffers()
 	defer buffers.release()
@@ -164,8 +201,15 @@ func (q *Queue) moveEntry(ctx context.Context, txn Txn, from layout.StoredEntry,
 	if from.State != 0 && err == nil {
 		err = cmp.Or(txn.Delete(from.Key), addToCounter(from.Entry, -1))
 	}
+	if from.State == Ready && !job.Deadline.IsZero() && err == nil {
+		err = txn.Delete(q.keys.Timer(job.Deadline, job.ID))
+	}
 	if next := layout.Entry(to); to.State != 0 && err == nil {
-		err = cmp.Or(txn.Put(q.appendEntryKey(buffers.key, next, partition), layout.AppendEntryValue(buffers.value, next, payloadSize)), addToCounter(next, 1))
+		key := q.appendEntryKey(buffers.key, next, partition)
+		if to.State == Ready && !job.Deadline.IsZero() {
+			err = txn.Put(q.keys.Timer(job.Deadline, job.ID), key)
+		}
+		err = cmp.Or(err, txn.Put(key, layout.AppendEntryValue(buffers.value, next, len(job.Payload))), addToCounter(next, 1))
 	}
 	return checkWrites(ctx, txn, err)
 }

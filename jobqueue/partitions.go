@@ -15,6 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/queue/catalog"
 	"github.com/primakv/primakv/internal/queue/layout"
+	"github.com/primakv/primakv/internal/txnid"
 )
 
 // The users of a queue may disagree on Config.Partitions, as they do during a rolling change. Each writes only
@@ -34,13 +35,14 @@ type clusterState struct {
 	probeSemaphore *semaphore.Weighted
 	passedHeads    passedHeadTable
 	migratedTS     atomic.Uint64 // 0, or the snapshot from which GetCounts expects the marker of a finished migration.
+	limitedTenants sync.Map      // The set of the tenants for which hasRunningLimit is true.
 	// countExpiries maps a tenant to the time.Time until which storeCountInTxn assumes that its configured count is stored.
 	countExpiries sync.Map
 }
 
 // getCluster takes a nil client for the unknown cluster of another implementation of Txn.
 func (q *Queue) getCluster(client *primakv.Client) *clusterState {
-	var tag coordinator.ClusterTag
+	var tag txnid.ClusterTag
 	if client != nil {
 		tag = (*internalclient.Client)(client).ClusterTag()
 	}
@@ -110,17 +112,26 @@ func (q *Queue) startRefresh(client *primakv.Client, tenant string) {
 }
 
 // waitForCatalog returns nil only if the catalog is current. A load that has waited for a lock may be too old for that.
-func (q *Queue) waitForCatalog(ctx context.Context, txn Txn) (err error) {
-	client := getClient(txn)
-	counts := &q.getCluster(client).catalog
-	switch {
-	case counts.IsCurrent(time.Now()):
-		return nil
-	case client != nil:
-		err = q.startLoad(client).wait(ctx, time.Now().Add(taskWaitTimeout))
-	default:
-		_, err = q.loadCatalog(ctx, txn)
+func (q *Queue) waitForCatalog(ctx context.Context, txn Txn) error {
+	if client := getClient(txn); client != nil {
+		return q.waitForClientCatalog(ctx, client)
 	}
+	return q.requireCatalog(nil, func() error {
+		_, err := q.loadCatalog(ctx, txn)
+		return err
+	})
+}
+
+func (q *Queue) waitForClientCatalog(ctx context.Context, client *primakv.Client) error {
+	return q.requireCatalog(client, func() error { return q.startLoad(client).wait(ctx, time.Now().Add(taskWaitTimeout)) })
+}
+
+func (q *Queue) requireCatalog(client *primakv.Client, load func() error) error {
+	counts := &q.getCluster(client).catalog
+	if counts.IsCurrent(time.Now()) {
+		return nil
+	}
+	err := load()
 	if err != nil || !counts.IsCurrent(time.Now()) {
 		return fmt.Errorf("read of the partition counts of queue %q: %w", q.config.Prefix, cmp.Or(err, errTaskPending))
 	}
@@ -198,7 +209,8 @@ func (q *Queue) preparePartition(ctx context.Context, txn Txn, from, to Entry) (
 	return partition, q.storeCountInTxn(ctx, txn, tenant)
 }
 
-// storeCount raises the stored count of tenant in a transaction of one shard, which holds no lock that could block a load.
+// storeCount raises the stored count of tenant in a transaction of its own. Unless the tenant has limits, that has one shard, and
+// holds no lock that could block a load.
 func (q *Queue) storeCount(ctx context.Context, client *primakv.Client, tenant string, count int) error {
 	err := client.Update(ctx, func(txn *primakv.Txn) error {
 		_, err := q.raiseStoredCount(ctx, txn, tenant, count)
@@ -211,12 +223,15 @@ func (q *Queue) storeCount(ctx context.Context, client *primakv.Client, tenant s
 }
 
 func (q *Queue) raiseStoredCount(ctx context.Context, txn Txn, tenant string, count int) (isWritten bool, err error) {
-	key := q.keys.PartitionCount(tenant)
-	values, err := txn.BatchGet(ctx, [][]byte{key})
-	if err != nil || layout.DecodePartitionCount(values[0]) >= count {
+	limits, storedCount, err := q.readTenant(ctx, txn, tenant)
+	if err != nil || storedCount >= count {
 		return false, err
 	}
-	return true, txn.Put(key, layout.EncodeInteger(int64(count)))
+	err = txn.Put(q.keys.PartitionCount(tenant), layout.EncodeInteger(int64(count)))
+	for partition := storedCount; partition < count; partition++ {
+		err = cmp.Or(err, q.updateHeader(txn, tenant, partition, TenantLimits{}, limits))
+	}
+	return true, err
 }
 
 // latestCountWriterTS is the highest start timestamp of a transaction in which storeCountInTxn of any Queue has

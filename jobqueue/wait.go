@@ -1,116 +1,75 @@
 package jobqueue
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/primakv/primakv"
+	internalclient "github.com/primakv/primakv/internal/client"
 )
 
-// claimGracePeriod lets a claim, or its release, finish after its caller's context has ended.
-const claimGracePeriod = time.Second
-
-// WaitAndClaim blocks until it has leased 1 to limit due jobs of tenant, from any one of its partitions,
-// in a transaction of its own. It expires the overdue jobs that it meets, and does not return them.
-// At least half of LeaseDuration remains of each returned lease: it renews them after a slow commit.
-//
-// An enqueue, or the ReadyAt of a delayed job, wakes one waiting worker per job. The waiting workers
-// of a client share one long poll per shard, and run no transactions.
-//
-// When ctx ends, a claim in progress gets one more second and may still succeed. A claim that commits but is not
-// returned, because it was slow or met an outage, is no attempt: it is undone in the background while client is open.
-func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant string, limit int) ([]ClaimedJob, error) {
-	if err := cmp.Or(q.checkTenant(tenant), checkBatchSize(limit), ctx.Err()); err != nil {
-		return nil, err
-	}
-	// graceCtx has no deadline, with which a loaded client would refuse the transactions.
-	graceCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(claimGracePeriod, cancel) })()
-
-	q.startRefresh(client, tenant)
-	call := &claimCall{queue: q, client: client}
-	partition := rand.IntN(q.countKnownPartitions(client, tenant))
-	for {
-		claimed, err := call.commitClaim(graceCtx, tenant, partition, limit)
-		if claimed = call.renewAgedLeases(graceCtx, claimed); len(claimed) > 0 {
-			return claimed, nil
-		}
-		if err != nil {
-			err = errors.Join(ctx.Err(), err)
-		} else if err = ctx.Err(); err == nil {
-			partition, err = q.waitForJob(ctx, client, tenant)
-		}
-		if err != nil {
-			if ctx.Err() != nil { // The caller may close client next.
-				go func() { call.releases.Wait(); cancel() }()
-				<-graceCtx.Done()
-			}
-			return nil, err
-		}
-	}
+// tenantSource is the jobSource for the partitions of one tenant.
+type tenantSource struct {
+	call   *claimCall
+	client *primakv.Client
+	// pending holds the partitions to try. The final pass has added all below examinedCount.
+	pending       []int
+	examinedCount int
+	isFinal       bool
+	hasMissed     bool // A partition had no job.
 }
 
-// ClaimAttemptCount returns the number of claims and renewals that WaitAndClaim has started, reruns included.
-func (q *Queue) ClaimAttemptCount() int64 { return q.claimAttemptCount.Load() }
+func newTenantSource(call *claimCall, client *primakv.Client) *tenantSource {
+	call.queue.startRefresh(client, call.options.Tenant)
+	return &tenantSource{call: call, client: client, pending: []int{rand.IntN(call.queue.countKnownPartitions(client, call.options.Tenant))}}
+}
 
 func (q *Queue) countKnownPartitions(client *primakv.Client, tenant string) int {
 	return max(q.PartitionCount(tenant), q.getCluster(client).catalog.GetCount(tenant))
 }
 
-// claimClient is the part of [*primakv.Client] that a claimCall uses.
-type claimClient interface {
-	Abort(ctx context.Context, id primakv.TxnID, keys ...[]byte) (primakv.Outcome, error)
-	Update(ctx context.Context, body func(*primakv.Txn) error, options ...primakv.TxnOption) error
-}
-
-// claimCall is one call of WaitAndClaim. Invariant: it returns or releases each job that it has leased.
-type claimCall struct {
-	queue  *Queue
-	client claimClient
-	// commitAllowance lengthens the next leases. Without it, the call would not end if every commit took over half of LeaseDuration.
-	commitAllowance time.Duration
-	claimedAt       time.Time // The start of the leases of the latest claim.
-	releases        sync.WaitGroup
-}
-
-// commitClaim also commits if it finds no job, since an invalid entry wakes workers until it is repaired.
-func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, limit int) (claimed []ClaimedJob, err error) {
-	claim := func(txn *primakv.Txn) error {
-		c.queue.claimAttemptCount.Add(1)
-		getClientTxn(txn).CancelCommitInOutage()
-		due, _, err := c.queue.takeHead(ctx, txn, Ready, tenant, partition, time.Now(), limit)
-		if c.claimedAt = time.Now(); err == nil { // The reads may have waited for a lock or a shard.
-			claimed, err = c.queue.startAttempts(ctx, txn, due, c.claimedAt, c.queue.config.LeaseDuration+c.commitAllowance)
+func (s *tenantSource) claimNext(ctx context.Context) (claimed []ClaimedJob, isExhausted bool, err error) {
+	c := s.call
+	count := 1 // The first partition usually has a job if any has.
+	if s.hasMissed {
+		count = min(len(s.pending), maxSharedPartitionCount)
+	}
+	claimed, isServed, err := c.shareClaim(ctx, s.pending[:count], time.Time{})
+	if !isServed {
+		count = 1
+		claimed, err = c.commitClaim(ctx, c.options.Tenant, s.pending[0], c.options.Limit)
+	}
+	if err != nil || c.hasFoundJob {
+		return claimed, false, err
+	}
+	if s.pending, s.hasMissed = s.pending[count:], true; len(s.pending) == 0 && s.isFinal {
+		err = c.queue.waitForClientCatalog(ctx, s.client)
+		if s.addUnexaminedPartitions(); len(s.pending) > 0 {
+			err = nil
 		}
-		return err
 	}
-	// A pause of this process can outlast the snapshot. Should such a claim have committed, RequeueStalled
-	// finds its job, as it does after any stall.
-	for err = c.client.Update(ctx, claim); errors.Is(err, primakv.ErrTxnTooOld) && ctx.Err() == nil; {
-		err = c.client.Update(ctx, claim)
+	return nil, len(s.pending) == 0, err
+}
+
+func (s *tenantSource) addUnexaminedPartitions() {
+	count := s.call.queue.countKnownPartitions(s.client, s.call.options.Tenant)
+	for _, offset := range rand.Perm(count - s.examinedCount) {
+		s.pending = append(s.pending, s.examinedCount+offset)
 	}
-	leased := slices.DeleteFunc(claimed, func(job ClaimedJob) bool { return job.Job.State == Dead })
-	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
-		c.releases.Go(func() {
-			if settleTxn(c.client, unknown.ID) == primakv.Committed {
-				c.startReleases(leased...)
-			}
-		})
-	}
-	switch {
-	case err == nil:
-		return leased, nil
-	case errors.Is(err, context.Canceled) && ctx.Err() == nil: // By CancelCommitInOutage.
-		return nil, nil
-	default:
-		return nil, err
-	}
+	s.examinedCount = count
+}
+
+func (s *tenantSource) waitForJob(ctx context.Context) error {
+	partition, err := s.call.queue.waitForJob(ctx, s.client, s.call.options.Tenant)
+	s.pending = []int{partition}
+	return err
+}
+
+func (s *tenantSource) startFinalPass() {
+	s.pending, s.isFinal = s.pending[:0], true
+	s.addUnexaminedPartitions()
 }
 
 // waitForJob returns a partition of tenant that has a due entry. Meanwhile it keeps the catalog current, as claims would.
@@ -159,7 +118,7 @@ func (q *Queue) watchPartitions(ctx context.Context, client *primakv.Client, ten
 		<-ctx.Done()
 		return 0, ctx.Err()
 	}
-	index, err := client.WaitForDueEntry(ctx, prefixes...)
+	index, err := (*internalclient.Client)(client).WaitForDueEntry(ctx, prefixes, func() int64 { return q.config.Now().UnixNano() })
 	if err != nil {
 		return 0, err
 	}

@@ -37,4 +37,4 @@ or if only the responses to clients are lost (relays serve those). The final `st
 
 **Tests.** `TestNodeWhoseResponsesAreLostDoesNotLead`, which failed before the fix, and `TestOtherSilentConnectionsBlockNoNode` in `internal/node`.
 `TestConnectionIsSilentUntilDataArrives` in `internal/transport`.
-`TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode` shows the limit as an expected failure.
+`TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode` showed the limit, until [a majority of the live peers sufficed](failure-detection.md).

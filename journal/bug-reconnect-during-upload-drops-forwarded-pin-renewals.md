@@ -1,4 +1,4 @@
-# A reconnection during a long upload drops forwarded pin renewals (open)
+# A reconnection during a long upload drops forwarded pin renewals
 
 **Finder.** An independent tester (a model) of 5fd5c74.
 
@@ -13,4 +13,6 @@ pin renewal. The scenario passed 8 of 8 runs with that change, but also 6 of 6 o
 The runs therefore show no benefit, and no time remained for more. The change was not landed. It also needs a size limit,
 because a relay would decode its clients' requests.
 
-**Test.** `TestForwardedPinRenewalIsSentWhileNoLeaderIsKnown`, an expected failure, shows the drop.
+**Fix.** A client always has the address of a [proxy](proxy.md) or is direct, so `Send` drops no renewal. The tester's scenario was not repeated.
+
+**Test.** `TestProxiedPinRenewalIsSentWhileNoLeaderIsKnown`.

@@ -30,7 +30,7 @@ A queue is old exactly if it has a legacy counter, and current operations write 
   A claim that finds a job no longer waits for the counts. Only `ErrEmpty` needs them, and becomes `ErrUnavailable` without them.
 - **Wrappers** of a transaction have `Unwrap`, as in `net/http`. A new method in the interface would have broken every implementation.
   With `Unwrap` alone, a wrapper that followed the earlier manual still compiled, but a concurrent `Commit` no longer waited for its operation: 92 jobs were stored
-  although only 3 of 100 enqueues had succeeded. A wrapper without `Unwrap` therefore still gets the empty `BatchGet`.
+  although only 3 of 100 enqueues had succeeded. A wrapper without `Unwrap` is therefore found by its `ID`, in a table of weak pointers. That replaced an empty `BatchGet` with a secret in its context.
 
 ## Measurements
 
@@ -65,7 +65,12 @@ The verification calls `GetCounts` for 30,000 tenants, which now reads 5 more ke
 
 ## Limits
 
-- A program that writes the first release's layout after the migration, into a partition above the stored count, is not found. The layout is private for that reason.
+- A program that writes the first release's layout after the migration, into a partition above the stored count, is not supported. The last public layout already
+  required the count first, and a program that stores it is still counted exactly. Three remedies were considered:
+  - A scan of the legacy counters on all shards in each `GetCounts` was built (1e4730a3) and removed. It had to omit an unavailable shard, or the counts of every
+    tenant would need all shards, so it was still wrong in an outage. It also was a migration that never ends.
+  - A value in the legacy counter that makes `Add` fail needs one key for each of 10,000 partitions of every possible tenant.
+  - A refusal by the shards needs them to know every queue's prefix, and would put a check on every write of the store.
 - A `Queue` whose queue has never held a job scans all shards three times per 9 s, and per `GetCounts`.
 - This code has about 1,230 lines instead of 1,850, and the aim was half. 350 of them pass jobs in an outage, and each of their rules has a fault test. Pinging all shards after any failure would
   remove some, but would multiply pings under overload.

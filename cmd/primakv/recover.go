@@ -30,20 +30,27 @@ If the surviving disks may lack acknowledged writes, it names the shards, change
 with code 2. With --accept-data-loss it continues, lists each partly applied transaction, and leaves
 a report in "primakv status" until "primakv recover --acknowledge".
 
+It also refuses until you confirm what it cannot verify: that a restarted or paused node which may
+have the only copy of a write was not restored (--confirm-current), and that missing disks which
+could form a second cluster will never run again (--confirm-destroyed).
+
 If the command fails or is interrupted, run it again.`,
 		Example: `  primakv recover --lost 10.0.0.2:7400 --dry-run
-  primakv recover --lost 2,3 --accept-data-loss
+  primakv recover --lost 2 --confirm-current 3
+  primakv recover --lost 2,3 --accept-data-loss --confirm-destroyed
   primakv recover --acknowledge`,
 		Args: requireArguments(),
 	}
 	flags := addRequestFlags(command, 10*time.Minute)
 	var config generation.Config
 	command.Flags().Var(&addressList{target: &config.LostNodes}, "lost", "comma-separated IDs or advertised addresses of the `nodes` to retire")
+	command.Flags().Var(&addressList{target: &config.CurrentNodes}, "confirm-current", "confirm that these `nodes` were not restored from a copy or a snapshot")
+	command.Flags().BoolVar(&config.AreLostDisksDestroyed, "confirm-destroyed", false, "confirm that no node runs or can ever start on a missing disk")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "continue even if acknowledged writes may be lost")
 	command.Flags().BoolVar(&config.ClosesLossyShards, "close-lossy-shards", false, "continue, but keep the shards closed that may have lost writes")
 	command.Flags().BoolVar(&config.IsDryRun, "dry-run", false, "check the plan, and change nothing")
 	acknowledges := command.Flags().Bool("acknowledge", false, "only remove the reports of earlier data losses from the status")
-	for _, name := range []string{"lost", "accept-data-loss", "close-lossy-shards", "dry-run"} {
+	for _, name := range []string{"lost", "confirm-current", "confirm-destroyed", "accept-data-loss", "close-lossy-shards", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("acknowledge", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -73,10 +80,11 @@ type partialTxnJSON struct {
 }
 
 type recoveryJSON struct {
-	IsNeeded     bool               `json:"needed"`
-	IsRecovered  bool               `json:"recovered"`
-	RetiredNodes []string           `json:"retired_nodes,omitempty"`
-	LossyShards  []keyspace.GroupID `json:"lossy_shards,omitempty"`
+	IsNeeded         bool               `json:"needed"`
+	IsRecovered      bool               `json:"recovered"`
+	RetiredNodes     []string           `json:"retired_nodes,omitempty"`
+	LossyShards      []keyspace.GroupID `json:"lossy_shards,omitempty"`
+	UnconfirmedNodes []string           `json:"unconfirmed_nodes,omitempty"`
 }
 
 func recoverCluster(ctx context.Context, client *admin.Client, config generation.Config, output io.Writer, asJSON bool) error {
@@ -96,11 +104,12 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 		summary.RetiredNodes = append(summary.RetiredNodes, node.Address)
 	}
 	var loss *generation.DataLossError
-	if errors.As(err, &loss) && asJSON { // The message names only the first shards.
-		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards}))
+	isRefused := errors.As(err, &loss) && !loss.AreClosed || errors.As(err, new(*generation.SplitBrainError))
+	if (isRefused || loss != nil) && asJSON { // The message names only the first shards.
+		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: result.LossyShards, UnconfirmedNodes: result.UnconfirmedNodes}))
 	}
 	switch {
-	case errors.Is(err, generation.ErrInvalidLostNodes), loss != nil && !loss.AreClosed:
+	case errors.Is(err, generation.ErrInvalidNodes), isRefused:
 		return usageError{err}
 	case errors.Is(err, generation.ErrNodeUnavailable):
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
@@ -127,7 +136,7 @@ func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
 	case len(summary.LossyShards) > 0:
 		lines = append(lines, "the surviving disks may lack acknowledged writes of "+clusterstatus.NameGroups(summary.LossyShards))
 	default:
-		lines = append(lines, "no acknowledged write is lost, unless a surviving disk was restored from an old copy")
+		lines = append(lines, "no acknowledged write is lost")
 	}
 	if len(summary.RetiredNodes) > 0 {
 		lines = append(lines, "a recovery retires "+strings.Join(summary.RetiredNodes, ", ")+"; start each replacement on an empty data directory")

@@ -103,7 +103,11 @@ func applyOperations(ctx context.Context, txn *primakv.Txn, operations []operati
 			value, err = txn.Get(ctx, operation.key)
 			reads = append(reads, readResult{key: operation.key, value: value, found: err == nil})
 		case operationPut:
-			err = txn.Put(operation.key, operation.value)
+			if operation.ttl == 0 {
+				err = txn.Put(operation.key, operation.value)
+			} else {
+				err = txn.PutWithTTL(operation.key, operation.value, operation.ttl)
+			}
 		case operationAdd:
 			err = txn.Add(operation.key, operation.delta)
 		case operationDelete:

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -12,10 +13,12 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// File is an open backup that has passed verification.
+// File is an open backup: a file that has passed verification, or a stream.
 type File struct {
 	Summary
-	file *os.File
+	file           *os.File
+	stream         io.Reader // Nil for a file, and once the stream has been read.
+	prefixChecksum uint64
 }
 
 // Open reads, decompresses and checks the whole backup at path. It passes the number of file bytes
@@ -26,7 +29,10 @@ func Open(ctx context.Context, path string, onProgress func(byteCount int)) (*Fi
 		return nil, err
 	}
 	f := &File{file: file}
-	if f.Summary, err = readBackup(ctx, progressReader{f.newReader(), onProgress}, func(_, _ []byte) error { return nil }); err != nil {
+	if f.prefixChecksum, err = readPrefixChecksum(f.newReader()); err == nil {
+		f.Summary, err = readBackup(ctx, progressReader{f.newReader(), onProgress}, func(_, _ []byte, _ int64) error { return nil })
+	}
+	if err != nil {
 		file.Close()
 		return nil, fmt.Errorf("verify %s: %w", path, err)
 	}
@@ -35,6 +41,20 @@ func Open(ctx context.Context, path string, onProgress func(byteCount int)) (*Fi
 
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }
+
+// readEntries passes each entry to visit, which must not retain the slices. A stream allows one call.
+func (f *File) readEntries(ctx context.Context, visit entryVisitor) (err error) {
+	if stream := f.stream; stream != nil {
+		f.stream = nil
+		f.Summary, err = readBackup(ctx, stream, visit)
+		return err
+	}
+	summary, err := readBackup(ctx, f.newReader(), visit)
+	if err == nil && summary.Checksum != f.Checksum {
+		return errors.New("the file was replaced after its verification")
+	}
+	return err
+}
 
 // newReader starts at the beginning of the file. It fails on a pipe, which cannot be read twice.
 func (f *File) newReader() io.Reader { return io.NewSectionReader(f.file, 0, math.MaxInt64) }
@@ -51,7 +71,7 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 }
 
 // readBackup passes each entry to visit, which must not retain the slices.
-func readBackup(ctx context.Context, input io.Reader, visit func(key, value []byte) error) (Summary, error) {
+func readBackup(ctx context.Context, input io.Reader, visit entryVisitor) (Summary, error) {
 	frames, err := newFrameReader(input)
 	if err != nil {
 		return Summary{}, err
@@ -64,9 +84,9 @@ func readBackup(ctx context.Context, input io.Reader, visit func(key, value []by
 		return Summary{}, newFormatError("damaged: its first frame is not a header")
 	}
 	summary := Summary{SnapshotTS: binary.LittleEndian.Uint64(header), CreatedAt: time.Unix(int64(binary.LittleEndian.Uint64(header[8:])), 0)}
-	trailer, err := readBlocks(ctx, frames, func(key, value []byte) error {
+	trailer, err := readBlocks(ctx, frames, func(key, value []byte, expiryMs int64) error {
 		summary.KeyCount++
-		return visit(key, value)
+		return visit(key, value, expiryMs)
 	})
 	if err != nil {
 		return Summary{}, err
@@ -78,7 +98,7 @@ func readBackup(ctx context.Context, input io.Reader, visit func(key, value []by
 	return summary, frames.checkEnd()
 }
 
-func readBlocks(ctx context.Context, frames *frameReader, visit func(key, value []byte) error) (trailer []byte, err error) {
+func readBlocks(ctx context.Context, frames *frameReader, visit entryVisitor) (trailer []byte, err error) {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPayloadSize), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return nil, err

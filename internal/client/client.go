@@ -19,12 +19,18 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol/accounts"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/txnid"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 // drainTimeout is how long Close waits for the commits and aborts in flight.
 const drainTimeout = 2 * time.Second
+
+// idleTimeout closes an unused connection. It exceeds the time for which any call awaits a response.
+const idleTimeout = 10 * time.Second
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -35,8 +41,14 @@ type Client struct {
 
 	outages outageTable
 
-	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
-	closeOnce sync.Once
+	reportHook func(context.Context, TxnReport) // May be nil.
+
+	ledgerOnce sync.Once
+	ledger     *accounts.Ledger
+
+	clusterID   atomic.Pointer[string] // Nil until the cluster map is known.
+	closeOnce   sync.Once
+	closeDelays closeDelays
 
 	// lifetime ends once the loops have stopped, so no callback can follow.
 	lifetime    context.Context
@@ -44,14 +56,15 @@ type Client struct {
 }
 
 // Open returns once one of endpoints has sent the cluster map, and no other is from another cluster. It sets the
-// Receiver and the ClusterID of poolConfig.
+// Receiver, the ClusterID and the IdleTimeout of poolConfig.
 func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConfig) (*Client, error) {
 	if err := checkEndpoints(endpoints); err != nil {
 		return nil, err
 	}
+	defer acquireOpenSlot(ctx)()
 	c := new(Client)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
-	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
+	poolConfig.Receiver, poolConfig.ClusterID, poolConfig.IdleTimeout = receiver{c}, c.getClusterID, idleTimeout
 	c.pool = transport.NewPool(poolConfig)
 	c.startWorkers(endpoints)
 	clusterMap, err := c.fetchClusterMap(ctx, endpoints)
@@ -60,12 +73,11 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 		return nil, fmt.Errorf("connect to cluster: %w", err)
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
-	shardCount := len(clusterMap.Groups) - 1
-	loadShare := coordinator.NewLoadShare(min(countMembers(clusterMap), shardCount))
+	shardCount := keyspace.CountInitialShards(clusterMap)
 	for index := range c.workers {
 		w := &c.workers[index]
 		w.coordinator = coordinator.New(coordinator.Config{
-			Loop: w.loop, Router: w.router, ShardCount: shardCount, ClusterTag: coordinator.NewClusterTag(clusterMap.ClusterId), LoadShare: loadShare,
+			Loop: w.loop, Router: w.router, ShardCount: shardCount, GetLayout: w.router.GetLayout, ClusterTag: txnid.NewClusterTag(clusterMap.ClusterId),
 		})
 	}
 	c.startBalancer()
@@ -85,6 +97,7 @@ func (c *Client) fetchClusterMap(ctx context.Context, endpoints []string) (*wire
 				if result = clusterMap; err != nil {
 					err = fmt.Errorf("%w: %w", coordinator.ErrInvalidArgument, err)
 				}
+				c.pool.CloseOtherConnections(first.router.GetProxy(), first.router.GetMapSource())
 				w.done(err)
 			})
 		})
@@ -117,16 +130,17 @@ func (c *Client) getClusterID() string {
 	return ""
 }
 
-// ShardCount returns the number of shards of the cluster.
-func (c *Client) ShardCount() int { return c.workers[0].coordinator.ShardCount() }
+// ShardCount returns the number of shards in Layout.
+func (c *Client) ShardCount() int { return c.Layout().ShardCount() }
 
 // ClusterTag returns the tag in the IDs of the cluster's transactions.
-func (c *Client) ClusterTag() coordinator.ClusterTag { return c.workers[0].coordinator.ClusterTag() }
+func (c *Client) ClusterTag() txnid.ClusterTag { return c.workers[0].coordinator.ClusterTag() }
 
 // Close drains the coordinators and closes the connections. It may be repeated.
 func (c *Client) Close() {
 	c.closeOnce.Do(func() {
 		defer c.stop()
+		c.closeDelays.notifyAndWait()
 		drained, timeout := make(chan struct{}, len(c.workers)), time.After(drainTimeout)
 		for _, w := range c.workers {
 			w.coordinator.Drain(func() { drained <- struct{}{} })
@@ -150,7 +164,7 @@ func (c *Client) stop() {
 }
 
 // CommitPrepared implements primakv.Client.CommitPrepared.
-func (c *Client) CommitPrepared(ctx context.Context, prepared coordinator.PreparedTxn) (coordinator.Outcome, error) {
+func (c *Client) CommitPrepared(ctx context.Context, prepared txnid.Prepared) (coordinator.Outcome, error) {
 	isStarted := false
 	outcome, err := c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task {
 		isStarted = true
@@ -165,27 +179,27 @@ func (c *Client) CommitPrepared(ctx context.Context, prepared coordinator.Prepar
 }
 
 // Abort implements primakv.Client.Abort.
-func (c *Client) Abort(ctx context.Context, id coordinator.TxnID, keys [][]byte) (coordinator.Outcome, error) {
+func (c *Client) Abort(ctx context.Context, id txnid.ID, keys [][]byte) (coordinator.Outcome, error) {
 	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().Abort(id, keys, done) })
 }
 
 // AbortOnReachableShards implements coordinator.Coordinator.AbortOnReachableShards.
-func (c *Client) AbortOnReachableShards(ctx context.Context, id coordinator.TxnID) (coordinator.Outcome, error) {
+func (c *Client) AbortOnReachableShards(ctx context.Context, id txnid.ID) (coordinator.Outcome, error) {
 	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().AbortOnReachableShards(id, done) })
 }
 
 // Resolve implements primakv.Client.Resolve.
-func (c *Client) Resolve(ctx context.Context, id coordinator.TxnID, keys [][]byte) (coordinator.Outcome, error) {
+func (c *Client) Resolve(ctx context.Context, id txnid.ID, keys [][]byte) (coordinator.Outcome, error) {
 	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().Resolve(id, keys, done) })
 }
 
 // GetStatus implements primakv.Client.GetStatus.
-func (c *Client) GetStatus(ctx context.Context, id coordinator.TxnID) (coordinator.Outcome, error) {
+func (c *Client) GetStatus(ctx context.Context, id txnid.ID) (coordinator.Outcome, error) {
 	return c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().GetStatus(id, done) })
 }
 
 // CheckID refuses an id that may be damaged, or that this cluster may not have issued.
-func (c *Client) CheckID(ctx context.Context, id coordinator.TxnID) error {
+func (c *Client) CheckID(ctx context.Context, id txnid.ID) error {
 	_, err := c.runRecovery(ctx, func(done outcomeFunc) coordinator.Task { return c.chooseCoordinator().CheckID(id, done) })
 	return err
 }
@@ -225,14 +239,4 @@ func (c *Client) ListLocks(ctx context.Context) iter.Seq2[coordinator.Lock, erro
 			}
 		}
 	}
-}
-
-// countMembers omits the removed nodes, and the IDs that a recovery has skipped.
-func countMembers(clusterMap *wire.ClusterMap) (memberCount int) {
-	for _, node := range clusterMap.Nodes {
-		if node.State != wire.NodeState_REMOVED {
-			memberCount++
-		}
-	}
-	return memberCount
 }

@@ -1,31 +1,39 @@
 package client
 
 import (
-	"context"
 	"fmt"
+	"runtime"
+	"sync"
 	"time"
+	"weak"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/txnid"
 )
 
 // wrappedOperationTimeout is how long a commit waits for an operation on a wrapper that does not read.
 const wrappedOperationTimeout = time.Second
 
-// probeKey is the context key of the **Txn that FindTxn waits for.
-type probeKey struct{}
+// publishedTxns maps the text of an ID to a weak.Pointer[Txn].
+var publishedTxns sync.Map
 
-// FindTxn returns the Txn to which batchGet forwards, through any wrappers, or nil. It reads nothing.
-func FindTxn(ctx context.Context, batchGet func(context.Context, [][]byte) ([][]byte, error)) (found *Txn) {
-	_, _ = batchGet(context.WithValue(ctx, probeKey{}, &found), nil) // The next real call reports any failure.
-	return found
+// PublishID returns the ID of t, by whose text FindTxn finds t until that is garbage.
+func (t *Txn) PublishID() txnid.ID {
+	id, pointer := t.ID(), weak.Make(t)
+	if text := id.String(); id.StartTS != 0 {
+		if _, exists := publishedTxns.LoadOrStore(text, pointer); !exists {
+			runtime.AddCleanup(t, func(text string) { publishedTxns.Delete(text) }, text)
+		}
+	}
+	return id
 }
 
-func (t *Txn) answerProbe(ctx context.Context) (isProbe bool) {
-	found, isProbe := ctx.Value(probeKey{}).(**Txn)
-	if isProbe {
-		*found = t
+// FindTxn returns the transaction whose PublishID has returned the ID with text, or nil.
+func FindTxn(text string) *Txn {
+	if pointer, exists := publishedTxns.Load(text); exists {
+		return pointer.(weak.Pointer[Txn]).Value()
 	}
-	return isProbe
+	return nil
 }
 
 // GetClient returns the client that runs t.

@@ -154,7 +154,12 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 		}
 	}
 	demotedIDs := slices.DeleteFunc(slices.Clone(findLatestReplica(group).GetDemotedNodeIds()), func(nodeID uint32) bool { return !d.isLive[nodeID] })
-	switch {
+	switch voterIDs := findLatestReplica(group).GetVoterNodeIds(); {
+	case len(downIDs) == 0 && len(voterIDs) == 1 && slices.Contains(recoveringIDs, voterIDs[0]) && slices.Contains(survivorIDs, voterIDs[0]):
+		return diagnosis{
+			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its group grew", d.nameNodes(voterIDs)),
+			"if its data directory is current, " + d.adviseRecovery(),
+		}
 	case len(downIDs) > 0 && len(recoveringIDs) > 0 && len(survivorIDs) > 0:
 		intactIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })
 		cause := d.describeRestarts(intactIDs)
@@ -176,11 +181,6 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 		return diagnosis{
 			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
 			"start those nodes on their disks; if these are lost, " + d.adviseRecovery(),
-		}
-	case len(recoveringIDs) == 1 && len(findReplica(group, recoveringIDs[0]).VoterNodeIds) == 1:
-		return diagnosis{
-			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its group grew", d.nameNodes(recoveringIDs)),
-			"if its data directory is current, " + d.adviseRecovery(),
 		}
 	case len(recoveringIDs) > 1:
 		return diagnosis{
@@ -219,7 +219,7 @@ func (d diagnoser) adviseRecovery() string {
 	if len(downIDs) > 0 {
 		command += " --lost " + strings.ReplaceAll(d.nameNodes(downIDs), " ", "")
 	}
-	return fmt.Sprintf("run `%s`, which refuses a possible loss of data if --lost also names each node on an old copy of its disk", command)
+	return fmt.Sprintf("run `%s`, which refuses a possible loss of data", command)
 }
 
 func (d diagnoser) adviseRelease(nodeNames string) string {
@@ -244,6 +244,8 @@ func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 		return diagnosis{"a change of replicas is in progress", action}
 	case lacksReplicas(group, d.targetCount):
 		return diagnosis{"more replicas have yet to be added", action}
+	case len(group.NodeIds) == 1:
+		return diagnosis{d.nameNodes(group.NodeIds) + " has the only copy", "start more nodes with --join; until then, a restart or pause needs `primakv recover`"}
 	default:
 		return diagnosis{}
 	}

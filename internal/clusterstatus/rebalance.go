@@ -7,7 +7,7 @@ import (
 )
 
 // checkBalance withdraws the readiness of a cluster that is between two rounds of moves.
-func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
+func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus, assessHost func(nodeID uint32) (isSlow, isAvoided bool)) {
 	if !status.Ready {
 		return
 	}
@@ -19,7 +19,7 @@ func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 			health[node.Id] = placement.DiskFull
 		}
 	}
-	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }}
+	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }, AssessHost: assessHost}
 	for _, group := range ListGroups(status) {
 		observation.Leaders = append(observation.Leaders, GetLeader(group))
 	}

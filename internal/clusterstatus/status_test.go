@@ -132,7 +132,9 @@ func TestGroupThatAwaitsMoreReplicasIsNotReady(t *testing.T) {
 	require.Len(t, status.Problems, 1)
 	require.Equal(t, "shard 8: more replicas have yet to be added", status.Problems[0].Description)
 
-	require.True(t, Assemble(clusterMap, reports[:1]).Shards[7].Ready, "no live node can take another replica")
+	status = Assemble(clusterMap, reports[:1])
+	require.False(t, status.Shards[7].Ready)
+	require.Equal(t, "shard 8: a:1 has the only copy", status.Problems[2].Description, "no live node can take another replica")
 }
 
 func TestSlowNodeIsNamedWithItsCause(t *testing.T) {
@@ -142,4 +144,32 @@ func TestSlowNodeIsNamedWithItsCause(t *testing.T) {
 	require.True(t, status.Ready)
 	require.Len(t, status.Problems, 1)
 	require.Contains(t, status.Problems[0].Description, "node 2 at b:1 is slow (cpu): its event loops ran late by 160ms")
+}
+
+func TestSingleVoterBesideRecoveringLearnersNeedsRecover(t *testing.T) {
+	clusterMap, reports := newHealthyCluster()
+	for _, report := range reports {
+		status := report.Replicas[3].Status
+		status.Serving, status.LeaderNodeId, status.LastIndex, status.Recovering = false, 0, 9, true
+		status.VoterNodeIds, status.LearnerNodeIds = []uint32{1}, []uint32{2, 3}
+	}
+	problem := Assemble(clusterMap, reports).Problems[0]
+	require.Contains(t, problem.Description, "the single voter on a:1")
+	require.Contains(t, problem.Action, "if its data directory is current, run `primakv recover`")
+}
+
+func TestSingleCopyIsAProblemOnlyInAReplicatedCluster(t *testing.T) {
+	recoveredMap, reports := newHealthyCluster()
+	recoveredMap.Nodes[1].State, recoveredMap.Nodes[2].State = wire.NodeState_REMOVED, wire.NodeState_REMOVED
+	for group, replica := range reports[0].Replicas {
+		recoveredMap.Groups[group].NodeIds, replica.Status.VoterNodeIds = []uint32{1}, []uint32{1}
+	}
+	status := Assemble(recoveredMap, reports[:1])
+	require.False(t, status.Shards[0].Ready)
+	require.Len(t, status.Problems, 1)
+	require.Contains(t, status.Problems[0].Description, "a:1 has the only copy")
+
+	status = Assemble(placement.CreateMap("test", []*wire.Node{{Address: "a:1"}}, 10), reports[:1])
+	require.True(t, status.Shards[0].Ready)
+	require.Empty(t, status.Problems)
 }

@@ -3,22 +3,26 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file ends a commit that failed or was cancelled.
 
+// remoteAbortTimeout is how long cancelRemoteCommit waits for the outcome.
+const remoteAbortTimeout = 250 * time.Millisecond
+
 // Cancel implements Task.
 func (m *commit) Cancel(cause error) { m.loop.Post(func() { m.cancel(cause) }) }
 
 // getDelayReason returns why a leader delays a prewrite of m, or "". It requires that m has not reported its result.
 func (m *commit) getDelayReason() string {
-	if m.delegation != nil {
-		return m.router.GetDelayReason(m.delegation)
+	if m.proxyRequest != nil && m.sentCount == 0 {
+		return m.router.GetDelayReason(m.proxyRequest)
 	}
 	for index := range m.participants {
-		if reason := m.router.GetDelayReason(&m.participants[index].request); reason != "" {
+		if reason := m.router.GetDelayReason(&m.participants[index].Request); reason != "" {
 			return reason
 		}
 	}
@@ -35,6 +39,8 @@ func (m *commit) cancel(cause error) {
 	switch {
 	case !m.isCommitSent && !m.isShared:
 		m.abortAlone(fmt.Errorf("commit txn %v: %w", m.prepared.ID, cause))
+	case !m.isCommitSent && (m.proxyRequest != nil || m.isPrimaryLast) && !m.isStopped:
+		m.cancelRemoteCommit(cause)
 	case !m.isCommitSent && !m.ownsRecord && !m.isStopped:
 		m.cancelPrewrites()
 		m.stopInDoubt(cause)
@@ -45,6 +51,14 @@ func (m *commit) cancel(cause error) {
 		}
 		m.report(stateInDoubt, newOutcomeUnknownError(m.prepared.ID, cause))
 	}
+}
+
+// cancelRemoteCommit sends Abort for a commit that a proxy or the primary's leader may complete, but that may as well wait for a lock.
+// Abort also ends a proxy's commit, and the response to either request has the outcome.
+func (m *commit) cancelRemoteCommit(cause error) {
+	m.cancelCause = fmt.Errorf("commit txn %v: %w", m.prepared.ID, cause)
+	m.abortShared(m.cancelCause)
+	m.loop.After(remoteAbortTimeout, func() { m.cancel(cause) })
 }
 
 // abortForDrain is like cancel, but waits for the primary's answer if only that can tell the outcome.
@@ -79,7 +93,7 @@ func (m *commit) fail(cause error) {
 // cancelPrewrites keeps the router from repeating prewrites that can no longer help.
 func (m *commit) cancelPrewrites() {
 	for index := range m.participants {
-		m.router.Cancel(&m.participants[index].request)
+		m.router.Cancel(&m.participants[index].Request)
 	}
 }
 
@@ -94,7 +108,7 @@ func (m *commit) abortAlone(cause error) {
 // mayHideEntriesFromRerun reports whether the caller must learn of cause only after the Finalize requests are sent. A
 // SkipLocked scan of its rerun would otherwise overtake them, and skip the entries that this attempt has locked.
 func (m *commit) mayHideEntriesFromRerun(cause error) bool {
-	return m.txn.queueScans.first != nil && m.sentCount > 1 && !errors.Is(cause, ErrUnavailable) && !m.router.IsUnreachable(m.primaryShard)
+	return m.hasQueueScan && m.sentCount > 1 && !errors.Is(cause, ErrUnavailable) && !m.router.IsUnreachable(m.primaryShard)
 }
 
 // abortParticipants aborts at the primary, passes its decision to the secondaries and calls done. It addresses
@@ -121,7 +135,6 @@ func (m *commit) abortParticipants(cause error, done func()) {
 func (m *commit) abortShared(cause error) {
 	m.isStopped = true
 	m.cancelPrewrites()
-	m.suspendStepIfUnreachable() // A delegated commit has no heartbeats.
 	id := m.prepared.ID
 	// A resumed transaction is retried by its remote caller.
 	isCancelled := func() bool { return m.done == nil || m.txn.isResumed }
@@ -141,7 +154,7 @@ func (m *commit) abortShared(cause error) {
 // compareDigest repeats the primary's prewrite to learn whether the committed mutations are these.
 func (m *commit) compareDigest() {
 	id, primary := m.prepared.ID, &m.participants[m.findPrimary()]
-	m.call(&wire.Request{Group: primary.shard, Body: &primary.body}, func(response *wire.Response) {
+	m.call(&wire.Request{Group: primary.Shard, Body: &primary.Body}, func(response *wire.Response) {
 		if decided, ok := readDecision(id, response); ok {
 			m.conclude(decided, decided.checkState(Committed))
 		} else if refusal := m.getRefusal(id, response); errors.Is(refusal, ErrTxnMismatch) {

@@ -16,7 +16,7 @@ const maxPrefetchCount = 16
 // listPrefetchKeys returns RetryState.prefetchKeys for spans.
 func (t *Txn) listPrefetchKeys(spans []*wire.Span) (keys [][]byte) {
 	for _, span := range spans {
-		if use := t.keys.get(span.Key); use.isRead && !use.isReserved && len(keys) < maxPrefetchCount {
+		if use := t.keys.Get(span.Key); use.IsRead && !use.IsReserved && len(keys) < maxPrefetchCount {
 			keys = append(keys, span.Key)
 		}
 	}

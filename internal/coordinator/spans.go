@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/primakv/primakv/internal/coordinator/writeset"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -23,7 +24,7 @@ const (
 // transaction that has failed despite its keys gets one.
 func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 	hasHeldSpans := t.queue.priority != 0
-	spans := []*wire.Span{newKeySpan(conflictKey, t.keys.get(conflictKey))}
+	spans := []*wire.Span{newKeySpan(conflictKey, t.keys.Get(conflictKey))}
 	// Transactions that write in a range that they have scanned conflict on another key each time, so they meet at its start.
 	for _, scanned := range t.ranges[:min(len(t.ranges), maxRangeSpanCount)] {
 		if key := scanned.getQueueKey(); len(key) <= keyspace.MaxKeySize && t.writesIn(scanned.getConsumed()) {
@@ -31,10 +32,10 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 		}
 	}
 	var uncontended []*wire.Span
-	for key, use := range t.keys.iterate {
+	for key, use := range t.keys.All {
 		switch {
-		case key == string(conflictKey), use.mutation == nil && (!use.isRead || t.options.SnapshotIsolation):
-		case use.isQueued || use.isChanged:
+		case key == string(conflictKey), use.Mutation == nil && (!use.IsRead || t.options.SnapshotIsolation):
+		case use.IsQueued || use.IsChanged:
 			spans = append(spans, newKeySpan(aliasBytes(key), use))
 		default:
 			uncontended = append(uncontended, newKeySpan(aliasBytes(key), use))
@@ -61,11 +62,11 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 	return spans
 }
 
-func newKeySpan(key []byte, use keyUse) *wire.Span {
+func newKeySpan(key []byte, use writeset.Use) *wire.Span {
 	span := &wire.Span{Key: bytes.Clone(key)}
-	if use.mutation == nil {
+	if use.Mutation == nil {
 		span.Mode = wire.SpanMode_SPAN_MODE_READ
-	} else if !use.isOverwritten() && !use.isRead {
+	} else if !use.IsOverwritten() && !use.IsRead {
 		span.Mode = wire.SpanMode_SPAN_MODE_ADD
 	}
 	return span
@@ -74,8 +75,8 @@ func newKeySpan(key []byte, use keyUse) *wire.Span {
 func (r *scannedRange) getQueueKey() []byte { return keyspace.GetLowestKey(r.whole.Start) }
 
 func (t *Txn) writesIn(keyRange KeyRange) bool {
-	for key, use := range t.keys.iterate {
-		if use.mutation != nil && keyRange.contains(key) {
+	for key, use := range t.keys.All {
+		if use.Mutation != nil && keyRange.contains(key) {
 			return true
 		}
 	}
@@ -94,7 +95,7 @@ func (t *Txn) chooseRanges(conflictKey []byte) (ranges []KeyRange) {
 	isUnused := func(keyRange KeyRange) bool { return !slices.ContainsFunc(scannedRanges, keyRange.touches) }
 	for _, scanned := range scannedRanges {
 		index := slices.IndexFunc(held, scanned.touches)
-		if index < 0 && !scanned.contains(aliasString(conflictKey)) {
+		if index < 0 && !scanned.contains(keyspace.AliasKey(conflictKey)) {
 			continue
 		}
 		if index < 0 {

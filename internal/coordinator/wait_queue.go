@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -60,14 +61,14 @@ func (s RetryState) getHoldTimeout() time.Duration {
 
 // groupSpans returns the spans of each shard.
 func (c *Coordinator) groupSpans(spans []*wire.Span) map[keyspace.GroupID][]*wire.Span {
-	byShard := map[keyspace.GroupID][]*wire.Span{}
+	layout, byShard := c.Layout(), map[keyspace.GroupID][]*wire.Span{}
 	for _, span := range spans {
 		first, last := span.Shard, span.Shard
 		if span.Range == nil {
-			first = c.locateKey(span.Key)
+			first = layout.LocateKey(span.Key)
 			last = first
-		} else if c.isUnknownShard(span.Shard) {
-			first, last = keyspace.LocateShards(span.Range.Start, span.Range.End, c.shardCount)
+		} else if !layout.HasShard(span.Shard) {
+			first, last = layout.LocateShards(span.Range.Start, span.Range.End)
 		}
 		for shard := first; shard <= last; shard++ {
 			byShard[shard] = append(byShard[shard], span)
@@ -99,7 +100,7 @@ func (t *Txn) startInQueue(done func(error)) {
 	acquireSpans := func() {
 		t.acquireEntry(retry.Priority, retry.Spans, retry.getHoldTimeout(), done, func() {
 			t.queue.priority = retry.Priority
-			t.load = txnLoad{mayStart: true, hasWaited: true} // A holder delays its whole queue.
+			t.load = txnLoad{permit: loadcontrol.NewExemptPermit()} // A holder delays its whole queue.
 			c.router.ExpediteTimestamp()
 			t.start(done)
 		})
@@ -157,7 +158,7 @@ func (t *Txn) acquireEntry(priority keyspace.Timestamp, spans []*wire.Span, hold
 		body := &wire.AcquireSpansRequest{
 			Priority: priority, Attempt: entry.attempt, Spans: byShard[shard], MaxWaitMs: maxWaitMs, MaxLockAgeMs: countMilliseconds(retry.getHoldTimeout()),
 		}
-		c.call(&wire.Request{Group: shard, Body: &wire.Request_AcquireSpans{AcquireSpans: body}}, func(response *wire.Response) {
+		t.call(&wire.Request{Group: shard, Body: &wire.Request_AcquireSpans{AcquireSpans: body}}, func(response *wire.Response) {
 			switch {
 			case response.Error.GetCode() == wire.ErrorCode_OVERLOADED && maxWaitMs != 0:
 				c.releaseEntry(entry, refusalError(shard))
@@ -235,7 +236,7 @@ func (c *Coordinator) renewEntries() {
 
 // leaveQueue is part of releaseSnapshot, and precedes its change of isReleased.
 func (t *Txn) leaveQueue() {
-	if !t.isReleased && t.pinNode.item != nil {
+	if !t.isReleased && t.pinSlot != 0 {
 		t.queue.duration = t.coordinator.loop.Now() - t.pinnedAt
 	}
 	if t.queue.entry != nil {
@@ -246,11 +247,11 @@ func (t *Txn) leaveQueue() {
 // reportConflict follows the failure of an attempt with err, and reads the caller's fields of t. If a retry may come
 // without a RetryState, it makes the wait queues of its keys pause. See waitqueue.PauseTable.
 func (t *Txn) reportConflict(err error) {
-	if err == nil || t.options.UsesRetry || t.options.Retry.Attempt > 0 || getConflictKey(err) == nil {
+	if err == nil || t.options.UsesRetry || t.options.Retry.Attempt > 0 || GetConflictKey(err) == nil {
 		return
 	}
 	c := t.coordinator
-	byShard := c.groupSpans(t.chooseSpans(getConflictKey(err)))
+	byShard := c.groupSpans(t.chooseSpans(GetConflictKey(err)))
 	c.loop.Post(func() {
 		if t.queue.duration > rpc.QueuePauseDuration { // No pause would suffice.
 			return

@@ -27,6 +27,8 @@ const (
 	queueDelayTag = 15<<3 | varintType
 	// timestampProofTag is the encoding of the two-byte tag of field 61.
 	timestampProofTag = "\xea\x03"
+	// oracleTimeTag is that of field 62.
+	oracleTimeTag = "\xf5\x03"
 )
 
 // Frame decodes data into frame, which is empty.
@@ -43,11 +45,12 @@ func Frame(frame *wire.Frame, data []byte) error {
 // envelope is a request or a response that consists of these fields, in any order.
 type envelope struct {
 	id      uint64
-	scalar  uint64 // The group of a request, or the queue delay of a response.
+	scalar  uint64 // The group of a request, or the pressure of a response.
 	bodyTag byte   // 0 if the message has any other form.
 	body    []byte
 
 	timestampProof []byte
+	oracleTimeMs   uint32
 }
 
 func splitEnvelope(data []byte, scalarTag byte) (e envelope) {
@@ -64,6 +67,9 @@ func splitEnvelope(data []byte, scalarTag byte) (e envelope) {
 		case len(data) > 1 && string(data[:2]) == timestampProofTag:
 			data = data[1:]
 			e.timestampProof, size = protowire.ConsumeBytes(data[1:])
+		case len(data) > 1 && string(data[:2]) == oracleTimeTag && scalarTag == groupTag:
+			data = data[1:]
+			e.oracleTimeMs, size = protowire.ConsumeFixed32(data[1:])
 		}
 		if size <= 0 {
 			return envelope{}

@@ -35,10 +35,16 @@ func (d ReplicaDisk) GetWriteTime(size int) time.Duration {
 	return time.Duration(float64(size) * float64(max(d.ReplicaCount, 1)) / nodeRate * float64(time.Second))
 }
 
-// HasQuorumAboveReserve reports whether a shard of memberCount replicas can continue on those of disks that are above
-// their reserve. An exhausted replica then counts as failed, so that one node's disk cannot stop the shard.
-func HasQuorumAboveReserve(disks []ReplicaDisk, memberCount int) bool {
-	return hasQuorumAbove(Full, disks, memberCount)
+// GetFailureThreshold returns the free bytes below which a replica counts as failed, because its shard of memberCount replicas
+// can continue on the others of disks. It returns 0 if the shard needs every replica.
+func GetFailureThreshold(disks []ReplicaDisk, memberCount int) int64 {
+	switch {
+	case hasQuorumAbove(Full, disks, memberCount):
+		return minFreeBytes // One node's disk must not stop the shard.
+	case hasQuorumAbove(Exhausted, disks, memberCount):
+		return temporaryMargin // A replica that cannot even compact gains nothing from a pause, and needs the others to delete data.
+	}
+	return 0
 }
 
 func hasQuorumAbove(level Level, disks []ReplicaDisk, memberCount int) bool {
@@ -54,12 +60,10 @@ func hasQuorumAbove(level Level, disks []ReplicaDisk, memberCount int) bool {
 // FindLimitingDisk returns the disk that decides the admission to a shard of memberCount replicas, of which disks are
 // reachable. It returns the zero value if none restricts it.
 func FindLimitingDisk(disks []ReplicaDisk, memberCount int) (limiting ReplicaDisk) {
-	toleratesFailure := HasQuorumAboveReserve(disks, memberCount)
+	failureThreshold := GetFailureThreshold(disks, memberCount)
 	for _, disk := range disks {
 		level := GetLevel(disk.Space)
-		// A replica that cannot even compact gains nothing from a pause, and needs the others to delete data.
-		isStuck := !HasRoomFor(disk.Space, 0) && hasQuorumAbove(Exhausted, disks, memberCount)
-		if level == Ample || isStuck || toleratesFailure && (level == Exhausted || disk.IsBlocked) {
+		if level == Ample || disk.Space.FreeBytes < failureThreshold || disk.IsBlocked && hasQuorumAbove(Full, disks, memberCount) {
 			continue
 		}
 		if limiting.Space == nil ||

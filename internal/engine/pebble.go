@@ -28,11 +28,7 @@ import (
 // ErrCorrupt matches the errors that report damage to the whole engine, such as a damaged or missing manifest.
 var ErrCorrupt = errors.New("storage engine is corrupt")
 
-const (
-	maxPooledBatchCount = 2
-	maxSublevelCount    = 40
-	stallPollInterval   = 10 * time.Millisecond
-)
+const maxPooledBatchCount = 2
 
 var configureAllocatorOnce = sync.OnceFunc(configureAllocator)
 
@@ -63,11 +59,12 @@ type PebbleConfig struct {
 type Pebble struct {
 	damageSet
 
-	config        PebbleConfig
-	diskSize      int64 // In bytes, at opening. It is 0 without a Volume.
-	db            *pebble.DB
-	scheduler     *compactionScheduler
-	readerOptions sstable.ReaderOptions
+	config          PebbleConfig
+	diskSize        int64 // In bytes, at opening. It is 0 without a Volume.
+	db              *pebble.DB
+	scheduler       *compactionScheduler
+	levelZeroInputs levelZeroInputs
+	readerOptions   sstable.ReaderOptions
 	// missingTables holds the names of the tables that only the manifest had at opening. See pebble_missing.go.
 	missingTables []string
 	manifestEnd   manifestEnd
@@ -80,7 +77,11 @@ type Pebble struct {
 	readerMutex sync.Mutex
 	openReaders map[io.Closer]struct{} // Iterators and snapshots. Guarded by readerMutex.
 
-	unflushedBytes atomic.Int64 // See exceedsUnflushedLimit.
+	unflushedBytes      atomic.Int64              // See exceedsUnflushedLimit.
+	excessSublevelCount atomic.Int32              // See trackPressure.
+	isLevelZeroNormal   atomic.Bool               // Likewise.
+	stalledAt           atomic.Pointer[time.Time] // The start of the current wait for a memtable, or nil.
+	viewCount           atomic.Int64              // Open ones.
 
 	flushMutex sync.Mutex
 	flushCount uint64 // Guarded by flushMutex. See flush_count.go.
@@ -91,8 +92,8 @@ type Pebble struct {
 	wideningMutex sync.RWMutex // Excludes batches between the read and the write of deleteKeyIfAbsent.
 	splitKeys     atomic.Pointer[splitKeys]
 
-	damageSignal, scrubSignal chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
-	tableSignal               chan struct{} // It wakes reclaimDeletedSpace.
+	damageSignal, scrubSignal     chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
+	reclaimSignal, pressureSignal chan struct{} // They wake reclaimDeletedSpace and trackPressure.
 
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
@@ -115,9 +116,10 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	p.flushSyncs = newFlushSyncs()
+	p.levelZeroInputs.tablesByJob = map[int][]pebble.TableInfo{}
 	p.rewriteRequests = make(chan region, 1)
 	p.damageSignal, p.scrubSignal = make(chan struct{}, 1), make(chan struct{}, 1)
-	p.tableSignal = make(chan struct{}, 1)
+	p.reclaimSignal, p.pressureSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	p.stopBackground = cancel
 	if err := p.open(ctx); err != nil {
@@ -128,6 +130,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.background.Go(func() { p.scrubPeriodically(ctx) })
 	p.background.Go(func() { p.retryReadsAfterDamage(ctx) })
 	p.background.Go(func() { p.reclaimDeletedSpace(ctx) })
+	p.background.Go(func() { p.trackPressure(ctx) })
 	if config.Volume != nil {
 		p.background.Go(func() { p.reclaimOverwrittenSpace(ctx) })
 	}
@@ -304,24 +307,6 @@ func (p *Pebble) exceedsUnflushedLimit(size int) bool {
 	}
 	p.unflushedBytes.Store(0)
 	return true
-}
-
-// waitForCompactions bounds the read amplification. A damaged table or a failed compaction can keep tables in level 0
-// indefinitely, so unlike Pebble's own write stall, it then waits only for the compactions that are possible. Those
-// within level 0 need that wait: Pebble picks one only if it finds none to the base level. metrics must be current.
-func (p *Pebble) waitForCompactions(metrics *pebble.Metrics) {
-	isBehind := func() bool {
-		return metrics.Levels[0].Sublevels >= maxSublevelCount &&
-			(p.scheduler.isMakingProgress() || !hasProblemSpans(metrics) && !p.hasDamage())
-	}
-	if !isBehind() {
-		return
-	}
-	p.config.Logger.Warn("storage engine stalls writes", "reason", "level 0 awaits compactions")
-	for isBehind() {
-		time.Sleep(stallPollInterval)
-		metrics = p.db.Metrics()
-	}
 }
 
 // check returns only if err is nil.

@@ -82,8 +82,9 @@ func lacksCompactionSpace(err error) bool {
 
 // handleCompactionEnd precedes the compaction's call of scheduler.Done. The caller holds the database's mutex.
 func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo, scheduler *compactionScheduler) {
+	p.levelZeroInputs.handleCompactionEvent(info)
 	if pebble.IsCorruptionError(info.Err) || lacksCompactionSpace(info.Err) {
 		scheduler.hasFailed.Store(true)
 	}
-	signal(p.tableSignal)
+	p.signalTableChange()
 }

@@ -79,7 +79,7 @@ type gatePermit struct {
 // newPermit returns an empty permit, which the caller releases. addNeeds is called at most once, for the first check.
 func (g *callGate) newPermit(cluster checkedCluster, startTS keyspace.Timestamp, addNeeds func(*callNeeds)) *gatePermit {
 	return &gatePermit{gate: g, cluster: cluster, getNeeds: sync.OnceValue(func() *callNeeds {
-		needs := newCallNeeds(cluster.ShardCount(), startTS)
+		needs := newCallNeeds(cluster.Layout().At(startTS), startTS)
 		addNeeds(needs)
 		return needs
 	})}

@@ -213,11 +213,11 @@ func (s service) readSnapshot(ctx context.Context, txnText string, keys [][]byte
 	defer permit.release()
 	register := startRegistration(ctx, cluster, handle, keys)
 	err = getAdmission(ctx).runRead(ctx, permit, getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
-		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{Retry: handle.retry}); err != nil {
+		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{Retry: handle.retry, HasFreshStartTS: isFirstRead}); err != nil {
 			return err
 		}
 		txn.LimitReads(memory)
-		if err = read(txn); err != nil {
+		if err = txn.Report(ctx, read(txn)); err != nil {
 			// After a success, the reservations of a skip-locked scan stay for the caller's Commit.
 			txn.Release()
 			if txn = nil; errors.Is(err, coordinator.ErrTxnTooOld) {

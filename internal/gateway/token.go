@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/txnid"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -42,7 +43,7 @@ const (
 	maxReadRangeCount = 10_000
 )
 
-func encodeReadToken(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, reads coordinator.ReadSet) ([]byte, error) {
+func encodeReadToken(cluster txnid.ClusterTag, startTS keyspace.Timestamp, reads coordinator.ReadSet) ([]byte, error) {
 	content := &wire.ValidateRequest{StartTs: startTS, Keys: reads.Keys}
 	for _, keyRange := range reads.Ranges {
 		content.Ranges = append(content.Ranges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
@@ -52,11 +53,11 @@ func encodeReadToken(cluster coordinator.ClusterTag, startTS keyspace.Timestamp,
 }
 
 // decodeReadToken is the inverse of encodeReadToken. Its errors name the token fieldName.
-func decodeReadToken(fieldName string, cluster coordinator.ClusterTag, token []byte) (startTS keyspace.Timestamp, reads coordinator.ReadSet, err error) {
+func decodeReadToken(fieldName string, cluster txnid.ClusterTag, token []byte) (startTS keyspace.Timestamp, reads coordinator.ReadSet, err error) {
 	content := &wire.ValidateRequest{}
 	payload, ok := readTokenFormat.decode(token)
-	issuer, payload := coordinator.CutClusterTag(payload)
-	if !ok || countFields(payload) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil || content.StartTs == 0 {
+	issuer, payload := txnid.CutClusterTag(payload)
+	if !ok || countFields(payload, nil) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil || content.StartTs == 0 {
 		return 0, reads, newArgumentError("%s is damaged or not a token that Read or Scan returned", fieldName)
 	}
 	if issuer != cluster {
@@ -70,7 +71,7 @@ func decodeReadToken(fieldName string, cluster coordinator.ClusterTag, token []b
 }
 
 // decodeReadTokens returns the union of tokens, which must belong to the transaction of cluster at startTS.
-func decodeReadTokens(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, tokens [][]byte) (union coordinator.ReadSet, err error) {
+func decodeReadTokens(cluster txnid.ClusterTag, startTS keyspace.Timestamp, tokens [][]byte) (union coordinator.ReadSet, err error) {
 	for index, token := range tokens {
 		ts, reads, err := decodeReadToken("read_tokens["+strconv.Itoa(index)+"]", cluster, token)
 		if err != nil {

@@ -39,7 +39,7 @@ func (r *Run) inspect(done func(error)) {
 		done(r.chooseSurvivors())
 		return
 	}
-	lost, _ := r.findLostNodes() // A newer map may have the unknown names.
+	lost, _ := r.findNodes(r.config.LostNodes) // A newer map may have the unknown names.
 	pendingCount := len(unasked)
 	for _, node := range unasked {
 		deadline := r.config.Loop.Now() + inspectionTimeout
@@ -57,25 +57,25 @@ func (r *Run) inspect(done func(error)) {
 	}
 }
 
-// findLostNodes resolves Config.LostNodes. An address names the latest node that has had it.
-func (r *Run) findLostNodes() (lost []*wire.Node, err error) {
+// findNodes resolves node IDs and addresses. An address names the latest node that has had it.
+func (r *Run) findNodes(names []string) (nodes []*wire.Node, err error) {
 	nodesByName := map[string]*wire.Node{}
 	for _, node := range r.newestMap.Nodes {
 		nodesByName[node.Address], nodesByName[strconv.Itoa(int(node.Id))] = node, node
 	}
-	for _, name := range r.config.LostNodes {
+	for _, name := range names {
 		if node := nodesByName[name]; node != nil {
-			lost = append(lost, node)
+			nodes = append(nodes, node)
 		} else {
-			err = fmt.Errorf("%w: cluster %s has no node with address or ID %q", ErrInvalidLostNodes, r.newestMap.ClusterId, name)
+			err = fmt.Errorf("%w: cluster %s has no node with address or ID %q", ErrInvalidNodes, r.newestMap.ClusterId, name)
 		}
 	}
-	return lost, err
+	return nodes, err
 }
 
 // chooseSurvivors checks the inspections.
 func (r *Run) chooseSurvivors() error {
-	lost, err := r.findLostNodes()
+	lost, err := r.findNodes(r.config.LostNodes)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (r *Run) chooseSurvivors() error {
 		case r.config.GetVersionMismatch != nil && r.config.GetVersionMismatch(node.Address) != nil:
 			return fmt.Errorf("node %d at %s is not lost, but runs another version; restart it with the release that `primakv status` names", node.Id, node.Address)
 		case isLost && len(found.GetLogs()) > 0:
-			return fmt.Errorf("%w: node %d at %s runs and has data; omit it, or stop it first", ErrInvalidLostNodes, node.Id, node.Address)
+			return fmt.Errorf("%w: node %d at %s runs and has data; omit it, or stop it first", ErrInvalidNodes, node.Id, node.Address)
 		case isLost:
 			r.result.RetiredNodes = append(r.result.RetiredNodes, node)
 		case found.failure != nil:

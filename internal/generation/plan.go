@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -20,6 +19,10 @@ type Plan struct {
 	// ClusterMap has the generation, the lost nodes as removed, and the shards that may lose acknowledged entries.
 	ClusterMap *wire.ClusterMap
 	Restarts   []*wire.GroupRestart // Indexed by group.
+	// MaySplit means that disks outside the plan may be a quorum of the metadata group, and so could continue the old generation.
+	MaySplit bool
+	// UnconfirmedNodeIDs holds those of all groups, in ascending order.
+	UnconfirmedNodeIDs []uint32
 }
 
 // NewPlan plans generation from the newest map and from the logs of the nodes survivorIDs, of which there is at least one.
@@ -27,6 +30,9 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs, survivorID
 	next := newest.CloneVT()
 	next.Generation, next.Version = generation, max(next.Version+skippedMapVersions, generation*mapVersionsPerGeneration)
 	next.OracleFloor += keyspace.RecoveryTimestampSkip
+	if next.Splits != nil {
+		next.Splits.IsBootstrapping = false // The plan restarts the child like any group.
+	}
 	for _, nodeID := range lostNodeIDs {
 		next.Nodes[nodeID-1].State = wire.NodeState_REMOVED
 	}
@@ -38,17 +44,25 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs, survivorID
 	for index, groupLogs := range logsByGroup {
 		group := keyspace.GroupID(index)
 		id := keyspace.MakeReplicaID(0, survivorIDs[index%len(survivorIDs)])
-		restart, isLossless := &wire.GroupRestart{Group: group, SourceReplicaId: id, Voters: []uint64{id}, IsEmpty: true}, false
+		groupPlan := GroupPlan{Restart: &wire.GroupRestart{Group: group, SourceReplicaId: id, Voters: []uint64{id}, IsEmpty: true}}
 		if len(groupLogs) > 0 {
-			restart, isLossless = PlanGroup(groupLogs)
+			groupPlan = PlanGroup(groupLogs)
 		}
 		// The metadata group holds no data of applications: it continues from the nodes' maps and the shards' records.
-		if !isLossless && group != keyspace.MetadataGroup {
+		switch {
+		case group == keyspace.MetadataGroup:
+			plan.MaySplit = !groupPlan.IsLossless()
+		case group == keyspace.GetPendingChild(newest) && newest.Splits.IsBootstrapping && !plan.MaySplit:
+			// The child has no data. A survivor would have the entry that commits the split, and so have applied the end of the bootstrap.
+			groupPlan.UnconfirmedNodeIDs = nil
+		case !groupPlan.IsLossless():
 			lossyShards = append(lossyShards, group)
 		}
-		plan.Restarts = append(plan.Restarts, restart)
-		next.Groups[group] = placeGroup(next.Groups[group].NodeIds, restart, survivorIDs)
+		plan.Restarts, plan.UnconfirmedNodeIDs = append(plan.Restarts, groupPlan.Restart), append(plan.UnconfirmedNodeIDs, groupPlan.UnconfirmedNodeIDs...)
+		next.Groups[group] = placeGroup(next.Groups[group].NodeIds, groupPlan.Restart, survivorIDs)
 	}
+	slices.Sort(plan.UnconfirmedNodeIDs)
+	plan.UnconfirmedNodeIDs = slices.Compact(plan.UnconfirmedNodeIDs)
 	slices.Sort(lossyShards)
 	next.PendingRecovery = &wire.PendingRecovery{LossyShards: slices.Compact(lossyShards)}
 	return plan
@@ -57,32 +71,6 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs, survivorID
 // ListRestarts returns the restarts whose source is on the node nodeID.
 func (p *Plan) ListRestarts(nodeID uint32) []*wire.GroupRestart {
 	return slices.DeleteFunc(slices.Clone(p.Restarts), func(restart *wire.GroupRestart) bool { return keyspace.GetNodeID(restart.SourceReplicaId) != nodeID })
-}
-
-// PlanGroup takes the surviving logs of one group, at least one. It reports whether the restart keeps every committed
-// entry, provided that each disk has all that it has acknowledged unless its HasLostState or any Replicated shows otherwise.
-func PlanGroup(logs []*wire.ReplicaLog) (restart *wire.GroupRestart, isLossless bool) {
-	committed := slices.MaxFunc(logs, func(a, b *wire.ReplicaLog) int { return comparePositions(a.Committed, b.Committed) }).Committed
-	// After the loss of a quorum, the log that ends last may be a deposed leader's, and lack an entry that another knows to be committed.
-	candidates := slices.DeleteFunc(slices.Clone(logs), func(log *wire.ReplicaLog) bool { return lacksEntry(log, committed) })
-	source := slices.MaxFunc(candidates, func(a, b *wire.ReplicaLog) int {
-		return cmp.Or(comparePositions(a.Last, b.Last), comparePositions(a.Committed, b.Committed))
-	})
-	restart = &wire.GroupRestart{Group: source.Group, SourceReplicaId: source.ReplicaId}
-	var intactIDs []uint64
-	for _, log := range logs {
-		if log == source || slices.Contains(source.Members, log.ReplicaId) && !lacksEntry(source, log.Committed) {
-			restart.Voters = append(restart.Voters, log.ReplicaId)
-		}
-		isStale := slices.ContainsFunc(logs, func(other *wire.ReplicaLog) bool { return comparePositions(log.Last, other.Replicated) < 0 })
-		if !log.HasLostState && !isStale {
-			intactIDs = append(intactIDs, log.ReplicaId)
-		}
-	}
-	return restart, !slices.ContainsFunc(source.VoterSets, func(voters *wire.VoterSet) bool {
-		missing := slices.DeleteFunc(slices.Clone(voters.ReplicaIds), func(id uint64) bool { return slices.Contains(intactIDs, id) })
-		return len(missing) > len(voters.ReplicaIds)/2
-	})
 }
 
 // placeGroup returns at most as many nodes as previous has: the source's, those of the other voters, and then the other survivors in previous.
@@ -97,18 +85,4 @@ func placeGroup(previous []uint32, restart *wire.GroupRestart, survivorIDs []uin
 	order := slices.Concat(previous, nodeIDs)
 	slices.SortFunc(nodeIDs, func(a, b uint32) int { return slices.Index(order, a) - slices.Index(order, b) })
 	return &wire.Placement{NodeIds: nodeIDs}
-}
-
-func comparePositions(a, b *wire.LogPosition) int {
-	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
-}
-
-// lacksEntry reports whether log ends before position, or has another entry there. Of a truncated entry, it knows only an upper bound of the term.
-func lacksEntry(log *wire.ReplicaLog, position *wire.LogPosition) bool {
-	for _, start := range slices.Backward(log.TermStarts) {
-		if start.Index <= position.Index {
-			return start.Term != position.Term || position.Index > log.Last.Index
-		}
-	}
-	return position.Term > log.TermStarts[0].Term
 }

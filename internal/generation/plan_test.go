@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -25,13 +26,13 @@ func newLog(replicaID uint64, commitIndex int, terms ...uint64) *wire.ReplicaLog
 }
 
 func TestSourceHasEveryEntryThatASurvivorKnowsToBeCommitted(t *testing.T) {
-	restart, _ := PlanGroup([]*wire.ReplicaLog{newLog(1, 1, 1, 3), newLog(2, 2, 1, 2)})
+	restart := PlanGroup([]*wire.ReplicaLog{newLog(1, 1, 1, 3), newLog(2, 2, 1, 2)}).Restart
 	require.EqualValues(t, 2, restart.SourceReplicaId)
 	require.Equal(t, []uint64{1, 2}, restart.Voters)
 }
 
 func TestReplicaWithOtherCommittedEntriesIsNoVoter(t *testing.T) {
-	restart, _ := PlanGroup([]*wire.ReplicaLog{newLog(1, 2, 1, 3), newLog(2, 3, 1, 2, 2)})
+	restart := PlanGroup([]*wire.ReplicaLog{newLog(1, 2, 1, 3), newLog(2, 3, 1, 2, 2)}).Restart
 	require.Equal(t, []uint64{1}, restart.Voters)
 }
 
@@ -42,8 +43,27 @@ func TestPlanKeepsTheLossyShardsOfAnUnfinishedRecovery(t *testing.T) {
 	require.NoError(t, placement.CheckMap(first))
 	require.Equal(t, []uint32{1}, first.Groups[1].NodeIds)
 
-	logs[0].VoterSets[0].ReplicaIds = []uint64{1}
+	logs[0].VoterSets[0].ReplicaIds, logs[0].IsTrusted = []uint64{1}, true
 	require.Equal(t, []uint32{1}, NewPlan(first, 2, nil, []uint32{1}, logs).ClusterMap.PendingRecovery.LossyShards)
 	first.PendingRecovery = nil
 	require.Empty(t, NewPlan(first, 2, nil, []uint32{1}, logs).ClusterMap.PendingRecovery.LossyShards)
+}
+
+func TestOnlySurvivorOfAQuorumMustBeTrusted(t *testing.T) {
+	logs := []*wire.ReplicaLog{newLog(1, 1, 1), newLog(2, 1, 1), newLog(3, 1, 1)}
+	require.True(t, PlanGroup(logs).IsLossless(), "each quorum has two survivors")
+	require.Equal(t, []uint32{1, 2}, PlanGroup(logs[:2]).UnconfirmedNodeIDs)
+	logs[0].IsTrusted = true
+	require.Equal(t, []uint32{2}, PlanGroup(logs[:2]).UnconfirmedNodeIDs)
+	logs[1].IsTrusted = true
+	require.True(t, PlanGroup(logs[:2]).IsLossless())
+	require.False(t, PlanGroup(logs[:1]).IntersectsQuorums)
+}
+
+func TestReplicaThatMissedAForcedElectionIsNotStale(t *testing.T) {
+	for term, isStale := range map[uint64]bool{2: true, keyspace.GetFirstTerm(1): false} {
+		logs := []*wire.ReplicaLog{newLog(1, 2, 1, term), newLog(2, 1, 1)}
+		logs[0].Replicated = &wire.LogPosition{Term: term}
+		require.Equal(t, !isStale, PlanGroup(logs).IntersectsQuorums, "term %d", term)
+	}
 }

@@ -31,29 +31,6 @@ import (
 // generationsPerSecond converts the operator's clock to a generation.
 const generationsPerSecond = 100
 
-var (
-	// ErrInvalidLostNodes reports that Config.LostNodes names an unknown or running node, or all nodes.
-	ErrInvalidLostNodes = errors.New("invalid --lost")
-	// ErrNodeUnavailable reports that a node which is not lost has not answered.
-	ErrNodeUnavailable = errors.New("every node that is not lost must answer")
-)
-
-// DataLossError reports a loss that Config.AcceptsDataLoss does not cover.
-type DataLossError struct {
-	Shards []keyspace.GroupID
-	// AreClosed means that the other shards are recovered, and that Shards stay closed. Otherwise the run has changed nothing.
-	AreClosed bool
-}
-
-func (e *DataLossError) Error() string {
-	if e.AreClosed {
-		return fmt.Sprintf("all shards serve except %s, whose loss is not accepted; repeat the command with --accept-data-loss to open the rest", clusterstatus.NameGroups(e.Shards))
-	}
-	return fmt.Sprintf("the surviving disks may lack acknowledged writes of %s, so nothing was changed; start a lost node on its current disk, "+
-		"or repeat the command with --accept-data-loss, or with --close-lossy-shards to recover only the others",
-		clusterstatus.NameGroups(e.Shards))
-}
-
 // Config describes one run.
 type Config struct {
 	// GetVersionMismatch is that of transport.Pool. It may be nil.
@@ -63,8 +40,12 @@ type Config struct {
 	// Router must have a cluster map and the rights of an administrator.
 	Router *router.Router
 	// LostNodes holds node IDs or advertised addresses. It may name nodes that are already removed.
-	LostNodes       []string
-	AcceptsDataLoss bool
+	LostNodes []string
+	// CurrentNodes names nodes likewise, which the operator knows not to be restored from a copy. It overrides no evidence of a restore.
+	CurrentNodes []string
+	// AreLostDisksDestroyed is the operator's guarantee that no node runs or will start on a disk that the run has not inspected.
+	AreLostDisksDestroyed bool
+	AcceptsDataLoss       bool
 	// ClosesLossyShards continues after a possible loss, as after one that only the audit finds.
 	ClosesLossyShards bool
 	IsDryRun          bool
@@ -81,6 +62,8 @@ type Result struct {
 	RetiredNodes []*wire.Node
 	LossyShards  []keyspace.GroupID // They may have lost acknowledged writes.
 	Loss         *wire.LossReport   // nil unless the run has audited such shards.
+	// UnconfirmedNodes is as in DataLossError.
+	UnconfirmedNodes []string
 }
 
 // Run is a recovery in progress.
@@ -137,19 +120,35 @@ func (r *Run) continueWith(next func()) func(error) {
 	}
 }
 
-// makePlan plans generation from the latest inspections. It fails at a possible loss that the Config does not allow.
+// makePlan plans generation from the latest inspections. It fails at a possible loss or split that the Config does not allow.
 func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	survivors := r.listInitializedSurvivors()
 	if len(survivors) == 0 {
-		return nil, fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
+		return nil, fmt.Errorf("%w: no node remains", ErrInvalidNodes)
+	}
+	current, err := r.findNodes(r.config.CurrentNodes)
+	if err != nil {
+		return nil, err
 	}
 	var logs []*wire.ReplicaLog
 	for _, node := range survivors {
 		logs = append(logs, r.inspections[node.Id].Logs...)
 	}
+	for _, node := range current {
+		for _, log := range r.inspections[node.Id].GetLogs() {
+			log.IsTrusted = true
+		}
+	}
 	plan := NewPlan(r.newestMap, generation, listNodeIDs(r.result.RetiredNodes), listNodeIDs(survivors), logs)
-	if r.result.LossyShards = plan.ClusterMap.PendingRecovery.LossyShards; len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
-		return nil, &DataLossError{Shards: r.result.LossyShards}
+	r.result.LossyShards, r.result.UnconfirmedNodes = plan.ClusterMap.PendingRecovery.LossyShards, nil
+	for _, nodeID := range plan.UnconfirmedNodeIDs {
+		r.result.UnconfirmedNodes = append(r.result.UnconfirmedNodes, r.newestMap.Nodes[nodeID-1].Address)
+	}
+	switch {
+	case len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards:
+		return nil, &DataLossError{Shards: r.result.LossyShards, UnconfirmedNodes: r.result.UnconfirmedNodes}
+	case plan.MaySplit && !r.config.AreLostDisksDestroyed:
+		return nil, &SplitBrainError{UnconfirmedNodes: r.result.UnconfirmedNodes}
 	}
 	return plan, nil
 }
@@ -165,7 +164,7 @@ func (r *Run) checkPlan() {
 	switch _, err := r.makePlan(generation); {
 	case generation > keyspace.MaxGeneration:
 		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
-	case errors.As(err, new(*DataLossError)) && !r.hasInspectedTwice:
+	case (errors.As(err, new(*DataLossError)) || errors.As(err, new(*SplitBrainError))) && !r.hasInspectedTwice:
 		r.inspectAgain()
 	case err != nil || r.config.IsDryRun:
 		r.finish(err)
@@ -185,8 +184,12 @@ func (r *Run) inspectAgain() {
 	}
 	r.inspect(r.continueWith(func() {
 		if slices.ContainsFunc(survivors, hasRestarted) {
+			groups := result.LossyShards
+			if len(groups) == 0 {
+				groups = []keyspace.GroupID{keyspace.MetadataGroup}
+			}
 			r.finish(fmt.Errorf("the plan is void: a node has restarted since the disks appeared to lack acknowledged writes of %s; "+
-				"nothing was changed; name any node that runs on an old copy in --lost, and repeat the command", clusterstatus.NameGroups(result.LossyShards)))
+				"nothing was changed; name any node that runs on an old copy in --lost, and repeat the command", clusterstatus.NameGroups(groups)))
 		} else {
 			r.checkPlan()
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -104,6 +105,9 @@ func (l *leader) setNodeState(request *wire.SetNodeStateRequest) *wire.Error {
 	}
 	l.config.Logger.Info("changing a node's state", "node_id", node.Id, "address", node.Address, "state", request.State)
 	l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].State = request.State })
+	if request.State == wire.NodeState_REMOVED {
+		l.revokeRemovedCertificate(node)
+	}
 	return nil
 }
 
@@ -142,13 +146,24 @@ func (l *leader) excludeTargets(nodeIDs []uint32) {
 }
 
 func (l *leader) rebalance() {
-	observation := placement.Observation{GetHealth: l.getHealth}
+	observation := placement.Observation{
+		GetHealth:  l.getHealth,
+		AssessHost: l.assessHost,
+	}
 	groups := clusterstatus.ListGroups(l.getStatus())
 	l.trackStalls(groups, l.config.Settings.ReportInterval)
 	for _, group := range groups {
 		groupLeader := clusterstatus.GetLeader(group)
 		observation.Leaders = append(observation.Leaders, groupLeader)
 		l.excludeTargets(groupLeader.GetStalledNodeIds())
+	}
+	if l.latestMap.Splits.GetIsBootstrapping() { // Its nodes derive their first voters from the map, so it must not move.
+		observation.Leaders[keyspace.GetPendingChild(l.latestMap)] = nil
+	}
+	if l.loads.RecordStatus(groups); !l.judge.IsOverloaded(l.config.Loop.Now()) {
+		if weighted := l.loads.AdjustWeight(l.latestMap, l.config.Loop.Now()); weighted != nil {
+			l.proposeMap(weighted)
+		}
 	}
 	next := placement.Rebalance(l.latestMap, observation, maxMoves)
 	if next == nil {

@@ -43,15 +43,32 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		for _, replica := range report.Replicas {
 			l.retention.setRecordFloor(replica.GetStatus().GetGroup(), replica.GetShard().GetRecordFloor())
 		}
-		if node.Zone != report.Zone {
-			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })
+		l.endBootstrap()
+		if node.Zone != report.Zone || node.CertificateId != report.CertificateId {
+			l.editMap(func(next *wire.ClusterMap) {
+				next.Nodes[node.Id-1].Zone, next.Nodes[node.Id-1].CertificateId = report.Zone, report.CertificateId
+			})
 		}
 	}
 	response := &wire.ReportResponse{Watermarks: l.state.Retention.GetWatermarks(), ProofKey: l.config.Signer.GetOrCreateKey()}
+	response.AccessVersion = l.records.GetVersion()
+	response.ClusterTimeMs, response.MaxClusterTimeMs = l.getClusterTimesMs()
+	if report.Delays.GetNodeId() == node.Id && node.State != wire.NodeState_REMOVED {
+		response.Verdicts = l.judge.HandleReport(report.Delays, len(l.latestMap.Nodes), l.config.Loop.Now())
+	}
 	if l.state.ClusterMap.GetVersion() > report.MapVersion {
 		response.ClusterMap = l.state.ClusterMap
 	}
 	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Report{Report: response}})
+}
+
+func (l *leader) handleDelayReport(call rpc.Call, report *wire.DelayReport) {
+	if node := placement.FindNode(l.latestMap, report.GetNodeId()); node == nil || node.State == wire.NodeState_REMOVED {
+		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "cluster %s has no node %d", l.latestMap.ClusterId, report.GetNodeId()))
+		return
+	}
+	verdicts := l.judge.HandleReport(report, len(l.latestMap.Nodes), l.config.Loop.Now())
+	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Verdicts{Verdicts: verdicts}})
 }
 
 func (l *leader) getReportAge(nodeID uint32) time.Duration {
@@ -121,7 +138,7 @@ func (l *leader) getStatus() *wire.ClusterStatus {
 			awaitsReports = true
 		}
 	}
-	status := clusterstatus.Assemble(l.latestMap, reports)
+	status := clusterstatus.AssembleWithHosts(l.latestMap, reports, l.assessHost)
 	status.AwaitsReports = awaitsReports
 	for _, node := range l.latestMap.Nodes {
 		if node.State == wire.NodeState_ACTIVE && l.getHealth(node.Id) == placement.FailedTarget {
@@ -132,4 +149,8 @@ func (l *leader) getStatus() *wire.ClusterStatus {
 		status.Watermarks = new(wire.Watermarks)
 	}
 	return status
+}
+
+func (l *leader) assessHost(nodeID uint32) (isSlow, isAvoided bool) {
+	return l.judge.AssessHost(nodeID, l.config.Loop.Now())
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/multiraft/logstore"
+	"github.com/primakv/primakv/internal/multiraft/snapshot"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -65,7 +67,7 @@ func (r *replica) tickAssembly() {
 	case a == nil:
 		if r.leadership != nil && r.needsRepair() && r.getRecordFormat() != nil && len(r.leadership.peers) > 0 {
 			r.damage.assembly = &assembly{
-				leadership: r.leadership, target: r.store.checkpoint, delayTicks: assemblyElectionTimeouts * electionTicks,
+				leadership: r.leadership, target: r.store.Checkpoint, delayTicks: assemblyElectionTimeouts * electionTicks,
 				committedBySourceID: map[uint64]recovery.Position{},
 			}
 		}
@@ -204,18 +206,18 @@ func (r *replica) receiveRecords(response *wire.RecordResponse) {
 
 func (r *replica) handlePage(encoded []byte) {
 	a, page := r.damage.assembly, new(wire.RecordPage)
-	if page.UnmarshalVTUnsafe(encoded) != nil || page.State.GetFormatVersion() != formatVersion {
+	if page.UnmarshalVTUnsafe(encoded) != nil || page.State.GetFormatVersion() != logstore.FormatVersion {
 		r.requestFromNextSource()
 		return
 	}
 	r.haltIfUnsupported(wire.CheckKnown(page))
-	if index := page.State.AppliedIndex; index > a.target.AppliedIndex && r.store.termAt(index) == page.State.AppliedTerm {
+	if index := page.State.AppliedIndex; index > a.target.AppliedIndex && r.store.GetTermAt(index) == page.State.AppliedTerm {
 		a.target = page.State.CloneVT()
 		r.startCopy()
 		return
 	}
 	end := r.findCurrentEnd(page)
-	records, remainder, err := decodeKeyValues(page.Records)
+	records, remainder, err := snapshot.DecodeKeyValues(page.Records)
 	switch {
 	case bytes.Compare(end, a.cursor) <= 0 || err != nil || len(remainder) > 0:
 		r.requestFromNextSource()
@@ -225,7 +227,7 @@ func (r *replica) handlePage(encoded []byte) {
 		if a.sourceIDs[0] != r.id {
 			a.lastSourceID = a.sourceIDs[0]
 		}
-		r.importRecords(slices.DeleteFunc(records, func(record keyValue) bool { return bytes.Compare(record.key, end) >= 0 }), end)
+		r.importRecords(slices.DeleteFunc(records, func(record snapshot.KeyValue) bool { return bytes.Compare(record.Key, end) >= 0 }), end)
 	}
 }
 
@@ -233,8 +235,8 @@ func (r *replica) handlePage(encoded []byte) {
 func (r *replica) findCurrentEnd(page *wire.RecordPage) []byte {
 	a, state := r.damage.assembly, page.State
 	// A recovery may have discarded the committed entries of an earlier generation.
-	isAncestor := r.store.termAt(state.AppliedIndex) == state.AppliedTerm ||
-		state.AppliedIndex < r.store.baseIndex && keyspace.GetGeneration(state.AppliedTerm) == keyspace.GetGeneration(a.target.AppliedTerm)
+	isAncestor := r.store.GetTermAt(state.AppliedIndex) == state.AppliedTerm ||
+		state.AppliedIndex < r.store.BaseIndex && keyspace.GetGeneration(state.AppliedTerm) == keyspace.GetGeneration(a.target.AppliedTerm)
 	if !isAncestor || state.AppliedIndex > a.target.AppliedIndex {
 		return a.cursor
 	}
@@ -245,14 +247,14 @@ func (r *replica) findCurrentEnd(page *wire.RecordPage) []byte {
 }
 
 // importRecords takes all records from the cursor to end.
-func (r *replica) importRecords(records []keyValue, end []byte) {
+func (r *replica) importRecords(records []snapshot.KeyValue, end []byte) {
 	a := r.damage.assembly
 	importer, isLast := a.importer, string(end) >= recordsEnd
 	var damage error
 	r.writeIncomingSpace(func(engine.Space) {
 		damage = engine.CatchDamage(func() {
 			for _, record := range records {
-				importer.Import(record.key, record.value)
+				importer.Import(record.Key, record.Value)
 			}
 			if isLast {
 				importer.Finish()

@@ -1,6 +1,10 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/internal/multiraft/logstore"
+)
 
 // A follower's burst of entries takes milliseconds to apply, which would delay the leaders and the
 // appends of its loop. So it is applied outside the loop. See journal/background-apply.md.
@@ -59,12 +63,12 @@ func (r *replica) listPendingCommands() (entries []*raftpb.Entry, isComplete boo
 				return entries, false
 			default:
 				size := r.measureApplication(entry)
-				if size < minLargeEntrySize {
+				if size < logstore.MinLargeEntrySize {
 					entries = append(entries, entry)
 					continue
 				}
 				if len(entries) == 0 && r.reserveApplication(entry.GetIndex(), size) {
-					entries = []*raftpb.Entry{{Index: entry.Index, Term: entry.Term, Data: r.store.loadData(entry)}}
+					entries = []*raftpb.Entry{{Index: entry.Index, Term: entry.Term, Data: r.store.LoadData(entry)}}
 				}
 				return entries, false
 			}

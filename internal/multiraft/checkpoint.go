@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/diskspace"
-	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/wal"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -42,7 +41,7 @@ func (w *worker) maintainLog() {
 		}
 		r.advanceLogStart(end)
 		r.truncateLog(end)
-		oldest = min(oldest, r.store.findOldestRecord(r.store.baseIndex, end))
+		oldest = min(oldest, r.store.FindOldestRecord(r.store.BaseIndex, end))
 	}
 	w.host.releaser.report(w.index, w.loop, oldest)
 }
@@ -71,7 +70,7 @@ func (r *replica) checkpointIfMemoryIsShort() {
 }
 
 func (r *replica) hasAppliedSinceCheckpoint() bool {
-	return r.applied.AppliedIndex > r.store.checkpoint.AppliedIndex
+	return r.applied.AppliedIndex > r.store.Checkpoint.AppliedIndex
 }
 
 // isWaitingForCheckpointSlot reports whether entries wait for memory that the replica's next checkpoint may release.
@@ -83,12 +82,12 @@ func (r *replica) isWaitingForCheckpointSlot() bool {
 // advanceLogStart ends the replica's dependence on records that are more than checkpointAge old.
 func (r *replica) advanceLogStart(end wal.Position) {
 	s := r.store
-	checkpointIndex := s.checkpoint.AppliedIndex
+	checkpointIndex := s.Checkpoint.AppliedIndex
 	switch {
-	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, min(r.checkpointAge, r.worker.host.getLogRetention())):
+	case s.FindOldestRecord(checkpointIndex, end) >= subtractBytes(end, min(r.checkpointAge, r.worker.host.getLogRetention())):
 	case r.needsRepair() || r.machine.hasSkipped():
 		r.copyLogIfDue(end)
-	case s.commit == checkpointIndex && s.commit < s.lastIndex():
+	case s.Commit == checkpointIndex && s.Commit < s.GetLastIndex():
 		r.rewriteUncommittedEntries()
 	case r.mayCheckpoint():
 		r.startCheckpoint()
@@ -99,7 +98,7 @@ func (r *replica) advanceLogStart(end wal.Position) {
 // that a group without a quorum does not make the log of the whole node grow without bound.
 func (r *replica) rewriteUncommittedEntries() {
 	if !r.lastWrite.isPending() {
-		r.copyLogSuffix(r.store.commit+1, nil)
+		r.copyLogSuffix(r.store.Commit+1, nil)
 	}
 }
 
@@ -108,16 +107,12 @@ func (r *replica) startCheckpoint() {
 	r.isCheckpointing, r.isCheckpointRetryDue = true, false
 	w.checkpointCount++
 	state := r.applied.CloneVT()
-	r.store.copyHardState(state)
-	state.Changes, state.Checksums = r.takeChanges(), r.store.listChecksums(state.AppliedIndex)
+	r.store.CopyHardState(state)
+	state.Changes, state.Checksums = r.takeChanges(), r.store.ListChecksums(state.AppliedIndex)
 	write, end := r.machine.wrapped.BeginCheckpoint()
-	space := w.config.Engine.Space(r.store.space)
+	space := w.config.Engine.Space(r.store.Space)
 	var committed *wire.ReplicaState
-	hasLargeEntry := r.applyReservation != nil && r.applyReservation.index <= state.AppliedIndex
 	w.loop.Go(func() {
-		if hasLargeEntry { // The next large entry waits for this one, so neither is copied while a slow collection is behind.
-			heaplimit.WaitForCollection()
-		}
 		batch := space.NewBatch()
 		if r.machine.catch(func() { write(batch) }) {
 			commitState(batch, state)
@@ -139,7 +134,7 @@ func (r *replica) endCheckpoint(state *wire.ReplicaState, end func()) {
 	if r.isClosed {
 		w.dropReplicaSpace(r)
 	} else if state != nil {
-		r.store.checkpoint = state
+		r.store.Checkpoint = state
 		r.drawCheckpointAge()
 		r.machine.run(end)
 	}
@@ -164,7 +159,7 @@ func (w *worker) continueCheckpoints(finished *replica) {
 func (r *replica) truncateLog(end wal.Position) {
 	retention := r.worker.host.getLogRetention()
 	s := r.store
-	if s.findOldestRecord(s.baseIndex, end) >= subtractBytes(end, retention) {
+	if s.FindOldestRecord(s.BaseIndex, end) >= subtractBytes(end, retention) {
 		return
 	}
 	// Raft learns only of whole messages that are applied, and a campaign reads the log from there.
@@ -179,7 +174,7 @@ func (r *replica) truncateLog(end wal.Position) {
 		}
 	}
 	maxRetention := 2 * diskspace.GetLogLimit(r.worker.config.GetDiskSpace())
-	s.truncatePrefix(replicatedIndex, subtractBytes(end, retention))
-	s.truncatePrefix(snapshotIndex, subtractBytes(end, min(retention*laggingRetentionFactor, maxRetention)))
-	s.truncatePrefix(appliedIndex, subtractBytes(end, min(retention*snapshotRetentionFactor, maxRetention)))
+	s.TruncatePrefix(replicatedIndex, subtractBytes(end, retention))
+	s.TruncatePrefix(snapshotIndex, subtractBytes(end, min(retention*laggingRetentionFactor, maxRetention)))
+	s.TruncatePrefix(appliedIndex, subtractBytes(end, min(retention*snapshotRetentionFactor, maxRetention)))
 }

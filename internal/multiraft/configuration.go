@@ -59,7 +59,7 @@ func (r *replica) proposeConfiguration(change *raftpb.ConfChangeV2) {
 	change.Context = binary.BigEndian.AppendUint64(nil, version)
 	// The proposal is dropped if this tick has ended the leadership.
 	if r.raft.ProposeConfChange(change) == nil {
-		r.leadership.changeIndex = r.store.lastIndex() + 1
+		r.leadership.changeIndex = r.store.GetLastIndex() + 1
 	}
 }
 

@@ -29,6 +29,7 @@ func (w *worker) setObservation(observed continuity.Observation) {
 		return
 	}
 	for _, r := range w.replicas {
+		r.wake()
 		r.recovery.Distrust(uint64(observed.Time))
 		if observed.RestoreCount != previous.RestoreCount {
 			r.recovery.SuspectRestore()
@@ -44,8 +45,8 @@ func (r *replica) abandonLedTerm() {
 		r.stepDown()
 		r.updateStore()
 	}
-	s, lastIndex := r.store, r.store.lastIndex()
-	for lastIndex > s.commit && s.termAt(lastIndex) == s.ledTerm {
+	s, lastIndex := r.store, r.store.GetLastIndex()
+	for lastIndex > s.Commit && s.GetTermAt(lastIndex) == s.LedTerm {
 		lastIndex--
 	}
 	r.discardEntriesAfter(lastIndex)
@@ -55,16 +56,16 @@ func (r *replica) abandonLedTerm() {
 // be at least the commit index.
 func (r *replica) discardEntriesAfter(lastIndex uint64) {
 	s := r.store
-	if lastIndex == s.lastIndex() || r.isInstallingSnapshot() || r.worker.isFrozen {
+	if lastIndex == s.GetLastIndex() || r.isInstallingSnapshot() || r.worker.isFrozen {
 		return
 	}
-	s.truncateSuffix(lastIndex + 1)
-	s.ledTerm, r.heldAcknowledgement = 0, nil
-	r.recovery.RecordWrite(s.getLast())
-	r.worker.config.Marker.LimitDurableEntry(r.group, s.getLast())
-	record := s.makeRecord(nil)
+	s.TruncateSuffix(lastIndex + 1)
+	s.LedTerm, r.heldAcknowledgement = 0, nil
+	r.recovery.RecordWrite(s.GetLast())
+	r.worker.config.Marker.LimitDurableEntry(r.group, s.GetLast())
+	record := s.MakeRecord(nil)
 	record.FirstIndex = lastIndex + 1
-	s.recordPosition, r.lastWrite = r.worker.writer.append(record)
+	s.RecordPosition, r.lastWrite = r.worker.writer.append(record)
 	r.startRaft() // Its acknowledgements wait for lastWrite.
 }
 
@@ -81,11 +82,11 @@ type leaderSilence struct {
 // extend the log. The leader repeats it after a response, which shows the leader whether it has lost time. No entry
 // is dropped twice, because the silence may be the transfer of that entry.
 func (r *replica) dropsAfterSilence(message *wire.RaftMessage) bool {
-	silence, lastIndex := &r.leaderSilence, r.store.lastIndex()
+	silence, lastIndex := &r.leaderSilence, r.store.GetLastIndex()
 	if message.Term != silence.term {
 		*silence = leaderSilence{term: message.Term}
 	}
-	if time.Duration(silence.elapsedTicks)*r.worker.config.Timing.HeartbeatInterval >= continuity.MaxGap {
+	if r.isLeaderSilent() {
 		silence.isUnconfirmed = true
 	}
 	silence.elapsedTicks = 0
@@ -95,4 +96,14 @@ func (r *replica) dropsAfterSilence(message *wire.RaftMessage) bool {
 	isDropped := silence.droppedIndex != lastIndex+1
 	silence.isUnconfirmed, silence.droppedIndex = false, lastIndex+1
 	return isDropped
+}
+
+func (r *replica) isLeaderSilent() bool {
+	return time.Duration(r.leaderSilence.elapsedTicks)*r.worker.config.Timing.HeartbeatInterval >= continuity.MaxGap
+}
+
+// mayFollowRestoredLeader reports whether the leader of the replica's term has been silent, and has not extended its log since.
+func (r *replica) mayFollowRestoredLeader() bool {
+	silence := &r.leaderSilence
+	return r.leadership == nil && (silence.term != r.store.Term || r.isLeaderSilent() || silence.isUnconfirmed || silence.droppedIndex > r.store.GetLastIndex())
 }

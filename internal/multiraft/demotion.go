@@ -17,7 +17,7 @@ import (
 const (
 	// demotionElectionTimeouts is the silence after which a voter is demoted. It exceeds an ordinary restart.
 	demotionElectionTimeouts = 4
-	// Each demotion doubles that silence, up to maxDemotionBackoffs times, until the voter has been stable for the longest of them.
+	// Each unrequested demotion after the first doubles that silence, up to maxDemotionBackoffs times, until the voter has been stable for the longest of them.
 	maxDemotionBackoffs = 2
 	// hungVoterTimeout applies to a voter that responds but acknowledges nothing. An election waits about as long for a sync.
 	hungVoterTimeout = time.Minute
@@ -51,7 +51,7 @@ func (r *replica) shouldDemote(p *peer) bool {
 // isUnavailable is false for a peer that is merely overloaded: a late response ends its silence too, a stall of the leader
 // counts as one tick, and a node that answers health probes is not silent.
 func (r *replica) isUnavailable(p *peer) bool {
-	return r.countSilentTicks(p) > r.countDemotionTicks(p.demotionCount) || p.isShuttingDown ||
+	return r.countSilentTicks(p) > r.countDemotionTicks(max(p.demotionCount-1, 0)) || p.isShuttingDown ||
 		p.lagTracker.ticksSinceProgress > r.worker.config.Timing.countTicks(hungVoterTimeout)
 }
 
@@ -108,11 +108,6 @@ func listDemoted(previous []uint64, configuration *raftpb.ConfState) []uint64 {
 	isJoint := len(configuration.VotersOutgoing) > 0
 	remaining := slices.DeleteFunc(slices.Clone(previous), func(id uint64) bool { return !isJoint && !slices.Contains(configuration.Learners, id) })
 	return append(remaining, configuration.LearnersNext...)
-}
-
-// listNextLearners returns the voters that the end of the joint configuration of state makes learners.
-func listNextLearners(state *wire.ReplicaState) []uint64 {
-	return slices.DeleteFunc(slices.Clone(state.Demoted), func(id uint64) bool { return !slices.Contains(state.OutgoingVoters, id) })
 }
 
 // listFullyDemoted omits the members whose demotion is still in its joint configuration, in which an election needs them as before.

@@ -21,11 +21,10 @@ type DiskObserver interface {
 
 // groupDisks is what a replica derives from the disks of its group at each tick.
 type groupDisks struct {
-	limiting diskspace.ReplicaDisk
-	// refusesAppends means that the local disk is exhausted and that the group continues without it. Further entries would
-	// block the node in a write, after which it could not even install a smaller snapshot.
-	refusesAppends bool
-	nextWarningAt  time.Duration
+	limiting         diskspace.ReplicaDisk
+	failureThreshold int64 // See diskspace.GetFailureThreshold.
+	knowsPeers       bool  // False after a start, until the probes have reported the disks of all peers that respond.
+	nextWarningAt    time.Duration
 }
 
 // GetLimitingDisk implements DiskObserver.
@@ -45,16 +44,33 @@ func (r *replica) tickDisks() {
 	}
 	host, nodeIDs := r.worker.host, r.getDesiredNodes()
 	disks := make([]diskspace.ReplicaDisk, 0, 4)
+	awaitsProbe := false
 	for _, nodeID := range nodeIDs {
 		if space := host.getDiskSpace(nodeID); space != nil {
 			disks = append(disks, diskspace.ReplicaDisk{
 				NodeID: nodeID, Space: space, ReplicaCount: r.worker.topology.replicaCounts[nodeID],
 				IsBlocked: host.health.GetCondition(nodeID) == wire.HealthCondition_HEALTH_BLOCKED,
 			})
+		} else if host.health.GetSilentTicks(nodeID) == 0 {
+			awaitsProbe = true
 		}
 	}
 	r.disks.limiting = diskspace.FindLimitingDisk(disks, len(nodeIDs))
-	r.disks.refusesAppends = diskspace.GetLevel(host.config.GetDiskSpace()) == diskspace.Exhausted && diskspace.HasQuorumAboveReserve(disks, len(nodeIDs))
+	r.disks.failureThreshold, r.disks.knowsPeers = diskspace.GetFailureThreshold(disks, len(nodeIDs)), len(disks) > 1 && !awaitsProbe
+}
+
+// lacksSpaceForAppends reports whether the local disk is nearly exhausted, and the group continues without it. Further entries
+// would block the node in a write, after which it could not even install a smaller snapshot.
+func (r *replica) lacksSpaceForAppends() bool {
+	space, unsynced := r.worker.config.GetDiskSpace(), &r.worker.host.appendBudget.usage
+	if diskspace.GetLevel(space) == diskspace.Ample || r.group == keyspace.MetadataGroup {
+		return false
+	}
+	unsyncedBytes := unsynced[smallAppends].Load() + unsynced[largeAppends].Load()
+	if !r.disks.knowsPeers {
+		return !diskspace.HasRoomFor(space, unsyncedBytes)
+	}
+	return r.disks.failureThreshold > 0 && space.FreeBytes < max(r.disks.failureThreshold, unsyncedBytes)
 }
 
 // CheckpointSizer is a StateMachine whose checkpoints can be large.

@@ -1,14 +1,12 @@
 package multiraft
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -43,11 +41,11 @@ func TestExhaustedFollowerReceivesNothingUntilItHasSpace(t *testing.T) {
 	c := startCluster(t, 1, smallTiming, 3, threeNodes, threeNodes)
 	c.waitUntilConverged()
 	c.setFreeSpace(ampleFreeBytes, ampleFreeBytes, exhaustedFreeBytes)
-	lastIndex := c.getReplica(3, 1).store.lastIndex()
+	lastIndex := c.getReplica(3, 1).store.GetLastIndex()
 	c.write(1, 2000)
 	c.Advance(3 * time.Second)
-	require.Equal(t, lastIndex, c.getReplica(3, 1).store.lastIndex())
-	require.Greater(t, c.getReplica(1, 1).store.baseIndex, lastIndex, "only a snapshot can update the follower")
+	require.Equal(t, lastIndex, c.getReplica(3, 1).store.GetLastIndex())
+	require.Greater(t, c.getReplica(1, 1).store.BaseIndex, lastIndex, "only a snapshot can update the follower")
 	require.Zero(t, c.sentCounts[wire.RaftMessageType_RAFT_SNAPSHOT_CHUNK])
 	c.setFreeSpace(ampleFreeBytes, ampleFreeBytes, testReserveBytes/2)
 	c.waitUntilConverged()
@@ -70,7 +68,7 @@ func TestRecipientAbortsASnapshotBeforeItsSenderKnowsOfTheFullDisk(t *testing.T)
 	require.True(t, c.AdvanceUntil(5*time.Second, isReceiving))
 	c.getNode(3).diskSpace = &wire.DiskSpace{FreeBytes: exhaustedFreeBytes, ReserveBytes: testReserveBytes}
 	c.Advance(3 * time.Second)
-	require.Less(t, c.getReplica(3, 0).store.lastIndex(), c.getReplica(1, 0).store.baseIndex)
+	require.Less(t, c.getReplica(3, 0).store.GetLastIndex(), c.getReplica(1, 0).store.BaseIndex)
 	c.getNode(3).diskSpace = nil
 	c.waitUntilConverged()
 }
@@ -87,9 +85,7 @@ func TestFollowerBesideFullPeersAppendsNoMoreThanItsFreeSpace(t *testing.T) {
 	c.write(1, 1000)
 	c.start(3)
 	c.Advance(5 * time.Second)
-	var violation error
-	if appendedBytes := getLogEnd() - logEnd; appendedBytes > freeBytes {
-		violation = fmt.Errorf("the follower appended %d bytes with %d bytes of free space", appendedBytes, freeBytes)
-	}
-	knownbug.Expect(t, violation)
+	require.LessOrEqual(t, getLogEnd()-logEnd, int64(freeBytes))
+	c.setFreeSpace(testReserveBytes/2, testReserveBytes/2, testReserveBytes/2)
+	c.waitUntilConverged()
 }

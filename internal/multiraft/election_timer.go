@@ -62,9 +62,8 @@ func (r *replica) tickElectionTimer() {
 	r.expireLeader()
 	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, r.getCampaignTimeoutTicks()) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
 		if isRanked := timer.rankedTicks != 0; !r.extendElection() {
-			isCollisionLikely := !timer.hasWithdrawn && r.countElectionStepTicks() > r.worker.host.electionTicks
 			r.campaign()
-			timer.mayWithdraw = isRanked || isCollisionLikely
+			timer.mayWithdraw = timer.mayWithdraw || isRanked
 		}
 		r.checkRemoval()
 	}
@@ -97,8 +96,8 @@ func (r *replica) expireLeader() {
 
 // shouldReplaceLeader reports whether the leader's node is slow or blocked, and this replica would serve faster.
 func (r *replica) shouldReplaceLeader() bool {
-	condition := r.getCondition(r.leaderID)
-	return condition >= wire.HealthCondition_HEALTH_SLOW && r.getCondition(r.id) < condition && r.isReadyToLead()
+	return r.getCondition(r.leaderID) >= wire.HealthCondition_HEALTH_SLOW && r.isReadyToLead() &&
+		r.worker.host.health.IsBetterLeader(r.worker.config.NodeID, keyspace.GetNodeID(r.leaderID))
 }
 
 func (r *replica) isReadyToLead() bool {

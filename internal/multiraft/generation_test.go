@@ -24,7 +24,7 @@ func (c *testCluster) kill(ids ...uint32) {
 }
 
 // recoverRunningNodes starts a generation on the nodes that run and are not isolated, and reports whether the plan of group 0 is
-// lossless. It keeps the placements, and wipes the stopped nodes, which then stand for their replacements.
+// lossless on current disks. It keeps the placements, and wipes the stopped nodes, which then stand for their replacements.
 func (c *testCluster) recoverRunningNodes() (isLossless bool) {
 	var survivorIDs []uint32
 	var logs []*wire.ReplicaLog
@@ -47,8 +47,7 @@ func (c *testCluster) recoverRunningNodes() (isLossless bool) {
 		c.getNode(id).process.host.StartGeneration(c.clusterMap, plan.ListRestarts(id))
 	}
 	c.Advance(0)
-	_, isLossless = generation.PlanGroup(slices.DeleteFunc(logs, func(log *wire.ReplicaLog) bool { return log.Group != 0 }))
-	return isLossless
+	return generation.PlanGroup(slices.DeleteFunc(logs, func(log *wire.ReplicaLog) bool { return log.Group != 0 })).IntersectsQuorums
 }
 
 // discardValuesAfter accepts the loss of all but the first count values of group 0.
@@ -158,7 +157,7 @@ func TestRecoveryKeepsTheEntriesOfAReplicaThatIsNoVoter(t *testing.T) {
 		"learner": func(c *testCluster) {
 			c.waitUntil(time.Minute, func() bool {
 				r := c.getReplica(4, 0)
-				return r != nil && r.store.commit >= c.getReplica(c.findLeader(0), 0).store.commit
+				return r != nil && r.store.Commit >= c.getReplica(c.findLeader(0), 0).store.Commit
 			})
 			require.False(c.t, c.getReplica(4, 0).isVoter(c.getReplica(4, 0).id))
 			c.crash(2, 3)
@@ -240,5 +239,5 @@ func TestLeaderOfAnEarlierGenerationAffectsNoSurvivor(t *testing.T) {
 	require.True(t, *response == nil || (*response).Error != nil)
 	c.write(0, 1)
 	require.Len(t, c.histories[0], 1)
-	require.Zero(t, keyspace.GetGeneration(c.getReplica(1, 0).store.term))
+	require.Zero(t, keyspace.GetGeneration(c.getReplica(1, 0).store.Term))
 }

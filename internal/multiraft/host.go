@@ -49,6 +49,7 @@ type Host struct {
 	sendBudget    entryBudget
 	replicaCount  atomic.Int64
 	copiedBytes   atomic.Int64  // Of the log records that log_copy.go has written.
+	trustedChild  atomic.Uint32 // See TrustFirstVoter.
 	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
 
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
@@ -81,7 +82,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	if topology.isReplicated && len(topology.addresses) == 1 {
 		config.Logger.Warn(recovery.SingleVoterAdvice)
 	}
-	h.loopIndexes = assignLoops(topology, config.NodeID, len(config.Loops))
+	h.loopIndexes = appendChildLoops(assignLoops(topology, config.NodeID, len(config.Loops)), len(config.Loops))
 	for index, loop := range config.Loops {
 		h.workers = append(h.workers, newWorker(h, index, loop, topology))
 	}
@@ -101,6 +102,7 @@ func (h *Host) SetClusterMap(clusterMap *wire.ClusterMap) {
 		w.loop.Post(func() {
 			if topology.version >= w.topology.version {
 				w.setTopology(topology)
+				w.bootstrapChild()
 			}
 		})
 	}
@@ -158,6 +160,7 @@ func (h *Host) GetStatus(done func([]*wire.ReplicaStatus)) {
 func (h *Host) TransferLeaderships(done func()) {
 	h.runOnWorkers(func(w *worker, finish func()) {
 		w.isShuttingDown = true
+		w.wakeAllReplicas()
 		w.transferLeaderships(w.loop.Now()+h.config.Timing.ElectionTimeout, finish)
 	}, done)
 }

@@ -43,16 +43,16 @@ func (r *replica) recordSourceLog(response *wire.RaftMessage) {
 // findCommittedEntry returns the last committed entry at or below the index of last, an entry of another log. Its term is 0 if unknown.
 func (r *replica) findCommittedEntry(last recovery.Position) recovery.Position {
 	s := r.store
-	if last.Index < s.baseIndex && last.Term == s.baseTerm { // One leader appended last and then the base, which is committed.
+	if last.Index < s.BaseIndex && last.Term == s.BaseTerm { // One leader appended last and then the base, which is committed.
 		return last
 	}
-	index := min(last.Index, s.commit)
-	return recovery.Position{Term: s.termAt(index), Index: index}
+	index := min(last.Index, s.Commit)
+	return recovery.Position{Term: s.GetTermAt(index), Index: index}
 }
 
 // adoptCommitOfAssembly commits the entry that a record request names, if the log has it.
 func (r *replica) adoptCommitOfAssembly(request *wire.RaftMessage) {
-	if request.Commit > r.store.commit && !r.store.isEmpty() && !r.isInstallingSnapshot() && !r.isReplaying() {
+	if request.Commit > r.store.Commit && !r.store.IsEmpty() && !r.isInstallingSnapshot() && !r.isReplaying() {
 		r.adoptCommit(request)
 	}
 }

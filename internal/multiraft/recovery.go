@@ -4,26 +4,15 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/multiraft/logstore"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file connects a replica to package recovery, which has the rules for restarts and lost disks.
 
-func (s *store) getLast() recovery.Position {
-	return recovery.Position{Term: s.lastTerm(), Index: s.lastIndex()}
-}
-
-func (s *store) getCommitted() recovery.Position {
-	return recovery.Position{Term: s.termAt(s.commit), Index: s.commit}
-}
-
-func (s *store) lacksEntry(position recovery.Position) bool {
-	return position.Index >= s.baseIndex && s.termAt(position.Index) != position.Term
-}
-
 // startReplica adds the first replica on s of this process.
-func (w *worker) startReplica(s *store) *replica {
+func (w *worker) startReplica(s *logstore.Store) *replica {
 	r := w.addReplica(s, recovery.Start(w.loop.Rand()))
 	if !w.topology.isReplicated {
 		r.recovery.Trust() // No peer can have a later state.
@@ -40,14 +29,14 @@ func (r *replica) markDurable(last recovery.Position) {
 
 // hasLostState reports whether there is evidence that the disk lacks entries that the node has acknowledged.
 func (r *replica) hasLostState() bool {
-	return r.recovery.MayBeRestored() || !r.recovery.IsTrusted() && r.store.getLast().IsBefore(r.worker.config.Marker.GetDurableEntry(r.group))
+	return r.recovery.MayBeRestored() || !r.recovery.IsTrusted() && r.store.GetLast().IsBefore(r.worker.config.Marker.GetDurableEntry(r.group))
 }
 
 func (r *replica) attachRecovery() {
 	r.recovery.Attach(recovery.Replica{
-		ID: r.id, GetCommitted: r.store.getCommitted, LacksEntry: r.store.lacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
-	}, r.store.getLast())
-	r.recovery.RaiseFence(r.store.fence)
+		ID: r.id, GetCommitted: r.store.GetCommitted, LacksEntry: r.store.LacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
+	}, r.store.GetLast())
+	r.recovery.RaiseFence(r.store.Fence)
 }
 
 // mergeFence must precede the handling of each incoming message. It may end the trust in the replica.
@@ -62,12 +51,12 @@ func (r *replica) mergeFence(message *wire.RaftMessage) {
 // saveFence writes a fence that has risen to the log. It skips one that
 // RecordReplication has only extended to all nodes, on which no quorum relies.
 func (r *replica) saveFence() {
-	fence, stored := r.recovery.GetFence(), r.store.fence
+	fence, stored := r.recovery.GetFence(), r.store.Fence
 	if fence.NodeFences == nil {
 		stored.NodeFences = nil
 	}
-	if !fence.IsEqual(stored) && !r.store.isEmpty() && !r.isInstallingSnapshot() {
-		r.store.fence = fence
+	if !fence.IsEqual(stored) && !r.store.IsEmpty() && !r.isInstallingSnapshot() {
+		r.store.Fence = fence
 		r.writeRecord(nil)
 	}
 }
@@ -85,18 +74,18 @@ func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 // it can send no snapshot, so it may commit nothing without the rejoining peer.
 func (r *replica) raisePendingFences() {
 	for _, p := range r.leadership.peers {
-		if index := p.recovery.GetPendingFenceIndex(); index != 0 && (index <= r.store.commit || r.needsRepair()) {
+		if index := p.recovery.GetPendingFenceIndex(); index != 0 && (index <= r.store.Commit || r.needsRepair()) {
 			r.recovery.RaisePendingFence(&p.recovery)
 		}
 	}
 }
 
 func (r *replica) needsFenceEntry() bool {
-	return slices.ContainsFunc(r.leadership.peers, func(p *peer) bool { return p.recovery.GetPendingFenceIndex() > r.store.lastIndex() })
+	return slices.ContainsFunc(r.leadership.peers, func(p *peer) bool { return p.recovery.GetPendingFenceIndex() > r.store.GetLastIndex() })
 }
 
 func (r *replica) receiveRejoinResponse(response *wire.RaftMessage) {
-	if response.Term < r.store.term {
+	if response.Term < r.store.Term {
 		return
 	}
 	if leaderMessage := r.recovery.HandleRejoinResponse(response); leaderMessage != nil {
@@ -114,12 +103,12 @@ func (w *worker) receiveProbe(r *replica, probe *wire.RaftMessage) {
 		w.send(response)
 		return
 	}
-	if r.mergeFence(probe); r.recovery.MayFollow(r.store.term) {
-		response.Term = r.store.term
+	if r.mergeFence(probe); r.recovery.MayFollow(r.store.Term) {
+		response.Term = r.store.Term
 	}
 	r.describeCommit(response)
 	if r.isVoter(r.id) {
-		response.Index, response.LogTerm = r.store.lastIndex(), r.store.lastTerm()
+		response.Index, response.LogTerm = r.store.GetLastIndex(), r.store.GetLastTerm()
 	}
 	response.IsRecipientRemoved = r.hasRemoved(probe.From) || r.hasSuperseded(probe)
 	r.runWhenDurable(func() { r.send(response) })

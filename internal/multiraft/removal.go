@@ -14,7 +14,7 @@ import (
 
 // hasRemoved reports whether this replica has applied the removal of the replica id.
 func (r *replica) hasRemoved(id uint64) bool {
-	return !r.store.isEmpty() && r.hasReachedGeneration() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isMember(id)
+	return !r.store.IsEmpty() && r.hasReachedGeneration() && r.applied.AppliedIndex >= keyspace.GetIncarnation(id) && !r.isMember(id)
 }
 
 // hasSuperseded reports whether the sender of a probe from checkRemoval is no member since a recovery. That
@@ -31,7 +31,7 @@ func (r *replica) checkRemoval() {
 	}
 	for _, nodeID := range r.getDesiredNodes() {
 		if nodeID != keyspace.GetNodeID(r.id) {
-			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PROBE, To: keyspace.MakeReplicaID(0, nodeID), LogTerm: r.store.lastTerm()})
+			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PROBE, To: keyspace.MakeReplicaID(0, nodeID), LogTerm: r.store.GetLastTerm()})
 		}
 	}
 }
@@ -58,7 +58,7 @@ func (r *replica) destroyIfUnneeded() bool {
 	}
 	switch {
 	case r.isDesired(r.id):
-	case r.store.isEmpty():
+	case r.store.IsEmpty():
 		r.worker.destroyReplica(r)
 	case !slices.ContainsFunc(r.getDesiredNodes(), mayNeedReplica):
 		r.logger.Info("destroying removed replica")

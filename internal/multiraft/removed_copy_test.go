@@ -151,9 +151,9 @@ func TestCheckpointRecordsTheIndexOfTheLastWrite(t *testing.T) {
 	c.flushCheckpoints(1, 2)
 	for _, id := range []uint32{1, 2} {
 		r := c.getReplica(id, 0)
-		require.Greater(t, r.store.checkpoint.AppliedIndex, writeIndex)
+		require.Greater(t, r.store.Checkpoint.AppliedIndex, writeIndex)
 		for index, expected := range map[uint64]bool{writeIndex - 1: true, writeIndex: false} {
-			_, isChanged := decodeChanges(r.store.checkpoint).FindChange(makeListKey(4), index)
+			_, isChanged := decodeChanges(r.store.Checkpoint).FindChange(makeListKey(4), index)
 			require.Equal(t, expected, isChanged, "node %d, index %d", id, index)
 		}
 		require.Equal(t, r.applied.AppliedIndex, r.getChangeIndex([]byte{0}, makeListKey(4)), "start is outside the counted range")
@@ -187,7 +187,7 @@ func TestRemovedReplicaAppliesNoOverwrittenEntry(t *testing.T) {
 		c.call(1, c.makeWrite(0, 0))
 	}
 	c.Advance(100 * time.Millisecond)
-	require.Greater(t, c.getReplica(1, 0).store.lastIndex(), c.getReplica(1, 0).store.commit)
+	require.Greater(t, c.getReplica(1, 0).store.GetLastIndex(), c.getReplica(1, 0).store.Commit)
 	c.crash(1)
 	c.getNode(1).isIsolated = false
 	c.write(0, 1)
@@ -205,8 +205,8 @@ func TestFindCommittedEntryInTruncatedLog(t *testing.T) {
 	c.crash(1)
 	c.write(0, 1000)
 	r := c.getReplica(c.findLeader(0), 0)
-	term, base, commit := r.store.baseTerm, r.store.baseIndex, r.store.commit
-	require.Equal(t, r.store.term, term)
+	term, base, commit := r.store.BaseTerm, r.store.BaseIndex, r.store.Commit
+	require.Equal(t, r.store.Term, term)
 	for last, expected := range map[recovery.Position]recovery.Position{
 		{Term: term, Index: base - 1}:     {Term: term, Index: base - 1},
 		{Term: term - 1, Index: base - 1}: {Index: base - 1},
@@ -223,13 +223,13 @@ func TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation(t *testing.T
 	c := startCluster(t, 1, smallTiming, 3, threeNodes, []uint32{2, 3})
 	c.write(0, 5)
 	c.waitUntilConverged()
-	lastIndex := c.getReplica(1, 0).store.lastIndex()
+	lastIndex := c.getReplica(1, 0).store.GetLastIndex()
 	c.crash(1)
 	c.setPlacement(0, 2, 3)
 	c.waitUntilConverged()
 	c.write(1, 1000)
 	c.flushCheckpoints(2, 3)
-	require.Greater(t, c.getReplica(2, 0).store.baseIndex, lastIndex)
+	require.Greater(t, c.getReplica(2, 0).store.BaseIndex, lastIndex)
 	c.corruptValueOn(4, 2, 3)
 	c.start(1)
 	knownbug.Expect(t, c.checkServes())

@@ -92,8 +92,8 @@ func TestGroupServesAfterAllDisksWereRestored(t *testing.T) {
 	c.start(threeNodes...)
 	c.waitUntilConverged()
 	leader := c.getReplica(c.findLeader(0), 0)
-	term := leader.store.term
+	term := leader.store.Term
 	c.writeAndWaitForHeartbeats()
-	require.Equal(t, term, leader.store.term)
+	require.Equal(t, term, leader.store.Term)
 	require.Less(t, term, uint64(10))
 }

@@ -1,6 +1,9 @@
 package multiraft
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // outgoingSnapshotSlots also counts the transfers to each node.
 type outgoingSnapshotSlots struct {
@@ -9,12 +12,13 @@ type outgoingSnapshotSlots struct {
 	countByNodeID map[uint32]int // Guarded by mutex.
 }
 
-// tryAcquireForNode gives a slow node, whose disk may be hung, at most half of the slots, and never the last one.
-func (s *outgoingSnapshotSlots) tryAcquireForNode(nodeID uint32, isSlow bool) bool {
+// tryAcquireForNode always admits the first transfer to nodeID, so that hung receivers exclude no other.
+func (s *outgoingSnapshotSlots) tryAcquireForNode(nodeID uint32) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isAtSlowLimit := s.countByNodeID[nodeID] >= maxSnapshotsPerNode/2 || s.usedCount.Load() >= maxSnapshotsPerNode-1
-	if isSlow && isAtSlowLimit || !s.tryAcquire() {
+	if s.countByNodeID[nodeID] == 0 {
+		s.usedCount.Add(1)
+	} else if !s.tryAcquire() {
 		return false
 	}
 	if s.countByNodeID == nil {
@@ -30,3 +34,19 @@ func (s *outgoingSnapshotSlots) releaseForNode(nodeID uint32) {
 	s.countByNodeID[nodeID]--
 	s.release()
 }
+
+// maxSnapshotsPerNode bounds the concurrent transfers of a node in each direction.
+const maxSnapshotsPerNode = 4
+
+// snapshotSlots counts the transfers of one direction across all loops.
+type snapshotSlots struct{ usedCount atomic.Int32 }
+
+func (s *snapshotSlots) tryAcquire() bool {
+	if s.usedCount.Add(1) > maxSnapshotsPerNode {
+		s.release()
+		return false
+	}
+	return true
+}
+
+func (s *snapshotSlots) release() { s.usedCount.Add(-1) }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/transport"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 var _ silenceDetector = (*transport.Pool)(nil)
@@ -46,7 +43,8 @@ func TestNodeWhoseResponsesAreLostDoesNotLead(t *testing.T) {
 
 	c.dropsResponses = nil
 	c.scheduler.Advance(15 * time.Second)
-	require.Equal(t, leaderIDs, c.listLeaderIDs())
+	require.Equal(t, leaderIDs[1:], c.listLeaderIDs()[1:])
+	require.NotEqual(t, leaderIDs[0], c.listLeaderIDs()[0], "the oracle stays with its successor")
 }
 
 func TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode(t *testing.T) {
@@ -55,11 +53,7 @@ func TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode(t *testing.
 	c.isPartitioned = func(address, _ string) bool { return address == getAddress(3) }
 	c.dropsResponses = func(address string, _ *process) bool { return address == getAddress(1) }
 	c.scheduler.Advance(30 * time.Second)
-	var violation error
-	if leaderIDs := c.listLeaderIDs(); slices.Contains(leaderIDs, 1) {
-		violation = fmt.Errorf("the leaders are nodes %v, although the responses of node 1 are lost", leaderIDs)
-	}
-	knownbug.Expect(t, violation)
+	require.NotContains(t, c.listLeaderIDs(), uint32(1))
 }
 
 func TestOtherSilentConnectionsBlockNoNode(t *testing.T) {

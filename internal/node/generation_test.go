@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,16 +57,25 @@ func (c *cluster) tryRecover(lostNumbers ...int) error {
 	return err
 }
 
+// tryConfirmedRecover is tryRecover by an operator who confirms, rightly or not, that no node runs on an old copy.
+func (c *cluster) tryConfirmedRecover(lostNumbers ...int) error {
+	c.t.Helper()
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{CurrentNodes: c.listAddresses()}, lostNumbers...))
+	return err
+}
+
+func (c *cluster) listAddresses() []string { return slices.Sorted(maps.Keys(c.processes)) }
+
 func (c *cluster) recoverWithLoss(lostNumbers ...int) generation.Result {
 	c.t.Helper()
-	result, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true}, lostNumbers...))
+	result, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true, AreLostDisksDestroyed: true}, lostNumbers...))
 	require.NoError(c.t, err)
 	return result
 }
 
 func (c *cluster) requireRefusal(shards []keyspace.GroupID, lostNumbers ...int) {
 	c.t.Helper()
-	require.Equal(c.t, &generation.DataLossError{Shards: shards}, c.tryRecover(lostNumbers...))
+	require.Equal(c.t, &generation.DataLossError{Shards: shards}, c.tryConfirmedRecover(lostNumbers...))
 }
 
 // requireRetirement waits until a running node has failed, and stops it as its server would.
@@ -133,12 +144,13 @@ func TestLosslessRecoverContinuesFromTheLongestLog(t *testing.T) {
 	c.restartNode(1)
 	c.restartNode(2)
 	c.scheduler.Advance(10 * time.Second)
-	result, err := c.finishRecovery(c.startRecovery(generation.Config{IsDryRun: true}, 3))
+	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, UnconfirmedNodes: c.listAddresses()[:2]}, c.tryRecover(3))
+	result, err := c.finishRecovery(c.startRecovery(generation.Config{IsDryRun: true, CurrentNodes: []string{"1", "2"}}, 3))
 	require.NoError(t, err)
 	require.Len(t, result.RetiredNodes, 1)
 	require.Nil(t, c.getStatus())
 
-	require.NoError(t, c.tryRecover(3))
+	require.NoError(t, c.tryConfirmedRecover(3))
 	require.Equal(t, "new", c.readValue())
 	status := c.waitUntilReady()
 	require.Empty(t, status.Problems)
@@ -175,14 +187,15 @@ func TestAcceptedLossStaysInTheStatusAndOnTheRetiredDisk(t *testing.T) {
 	c.requireRetirement(2)
 
 	c.restartNode(1) // A single voter cannot confirm its own disk.
-	require.NoError(t, c.tryRecover())
+	require.NoError(t, c.tryConfirmedRecover())
 	status := c.waitUntilReady()
 	require.Len(t, status.Losses, 1)
 	require.Equal(t, result.Generation, status.Losses[0].Generation)
 	require.Contains(t, status.Problems[0].Description, "may have lost commits of shard 1")
 	update := &wire.RecoveryUpdate{Generation: status.Generation, Change: &wire.RecoveryUpdate_Acknowledge{Acknowledge: true}}
 	require.Nil(t, c.callLeader(newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_UpdateRecovery{UpdateRecovery: update}})).Error)
-	require.Empty(t, c.getStatus().Problems)
+	require.Len(t, c.getStatus().Problems, 1)
+	require.Contains(t, c.getStatus().Problems[0].Description, "has the only copy")
 
 	c.stopNode(1)
 	c.restartNode(2)
@@ -383,14 +396,14 @@ func TestRecoverIsRepeatableAfterAFailureAtAnyStep(t *testing.T) {
 				c := startClusterWithLaggingNode(t)
 				c.restartNode(1)
 				c.restartNode(2)
-				run := c.startRecovery(generation.Config{}, 3)
+				run := c.startRecovery(generation.Config{CurrentNodes: c.listAddresses()}, 3)
 				c.scheduler.Advance(delay)
 				isDone = run.isDone
 				interrupt(c, run)
-				if err := c.tryRecover(3); err != nil { // Two runs can void each other.
+				if err := c.tryConfirmedRecover(3); err != nil { // Two runs can void each other.
 					require.Equal(t, "command goes on", name, "after %v: %v", delay, err)
 					c.scheduler.Advance(time.Second)
-					require.NoError(t, c.tryRecover(3), "after %v", delay)
+					require.NoError(t, c.tryConfirmedRecover(3), "after %v", delay)
 				}
 				require.Equal(t, "new", c.readValue(), "after %v", delay)
 				require.Empty(t, c.waitUntilReady().Problems, "after %v", delay)
@@ -403,7 +416,7 @@ func TestInterruptedRecoverStillReportsItsLoss(t *testing.T) {
 	for delay := time.Duration(0); ; delay += max(networkDelay, delay/20) {
 		c := startClusterWithLaggingNode(t)
 		c.restartNode(1)
-		run := c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3)
+		run := c.startRecovery(generation.Config{AcceptsDataLoss: true, AreLostDisksDestroyed: true}, 2, 3)
 		if c.scheduler.Advance(delay); run.isDone {
 			return
 		}
@@ -457,7 +470,7 @@ func TestProvenLossKeepsOnlyItsShardClosed(t *testing.T) {
 	c.restartNode(lagging)
 
 	for range 2 {
-		require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, c.tryRecover(dead))
+		require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, c.tryConfirmedRecover(dead))
 		require.NotNil(t, c.prewriteValue(1, c.getTimestamp(), "refused", 1))
 		read := &wire.ReadRequest{Ts: c.getTimestamp(), Keys: [][]byte{c.findKey(2)}}
 		require.Nil(t, c.callLeader(&wire.Request{Group: 2, Body: &wire.Request_Read{Read: read}}).Error)
@@ -479,7 +492,7 @@ func TestOtherShardsAreRecoveredWhileALossyOneStaysClosed(t *testing.T) {
 		c.stopNode(number)
 	}
 	c.restartNode(int(others[1]))
-	_, err := c.finishRecovery(c.startRecovery(generation.Config{ClosesLossyShards: true}, lost...))
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{ClosesLossyShards: true, CurrentNodes: c.listAddresses()}, lost...))
 	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, err)
 	require.NotNil(t, c.prewriteValue(1, c.getTimestamp(), "refused", 1))
 	c.requireRefusal([]keyspace.GroupID{1})

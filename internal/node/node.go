@@ -40,7 +40,7 @@ type Node struct {
 	budget       *mvcc.Budget
 	shardBudgets *shard.Budgets
 	signer       proof.Signer
-	workers      []*worker      // Indexed like config.Loops, and followed by that of delegateWorker.
+	workers      []*worker      // Indexed like config.Loops, and followed by that of proxyWorker.
 	loop         eventloop.Loop // The control loop.
 	router       *router.Router // The control loop's.
 
@@ -53,11 +53,12 @@ type Node struct {
 	// pendingGenerationChecks is positive from a restart until the requests of checkGeneration have ended.
 	pendingGenerationChecks atomic.Int32
 
-	delegateWorker delegateWorker
+	proxyWorker proxyWorker
 
 	identity    identity
 	joiner      joiner
 	reporter    reporter
+	access      accessCopy
 	participant recoveryParticipant
 
 	duplicates duplicateDetector
@@ -73,6 +74,8 @@ type Status struct {
 	// IsReady is true if the node is initialized, not stalled and not shutting down, and each replica that
 	// the map assigns to it is a trusted voter and knows a leader.
 	IsReady bool
+	// NotServingReason is empty if a load balancer should send requests to the node. Its own replicas do not matter for that.
+	NotServingReason string
 }
 
 // Start recovers the node from its storage. A node that belongs to no cluster waits for init, or
@@ -130,9 +133,10 @@ func newNode(config Config) *Node {
 			router: router.New(router.Config{Loop: loop, Sender: config.Sender, Seeds: config.Join, IDPrefix: uint8(index), UsesRelays: true, IgnoresRestore: true}),
 		})
 	}
+	n.joiner.reachedPeers = map[string]string{}
 	n.signer.SetKey(config.ProofKey)
 	n.shardBudgets = shard.NewBudgets(cmp.Or(config.ShardMemoryLimit, shard.DefaultMemoryLimit))
-	n.addDelegateWorker()
+	n.addProxyWorker()
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router
 	n.throttle = loadcontrol.NewThrottle(n.loop)
 	n.status.Store(&Status{Report: &wire.NodeReport{Zone: config.Zone}})
@@ -157,15 +161,16 @@ func (n *Node) resume() {
 func (n *Node) openHost(record *wire.NodeIdentity) error {
 	var marker recovery.Marker
 	if n.config.OpenMarker != nil {
-		marker = n.config.OpenMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))
+		marker = n.config.OpenMarker(record.ClusterMap.ClusterId, record.NodeId, keyspace.MaxShardCount+1)
 	}
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
-		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
+		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit,
+		LockLimit: n.config.ShardMemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
-		IsCampaignDeferred: n.isCampaignDeferred,
+		IsCampaignDeferred: n.isCampaignDeferred, HasOracle: true,
 		Dependencies: health.Dependencies{
-			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
+			SendReport:         n.sendDelayReport,
 			CheckCertificate:   n.config.CheckCertificate,
 			IsConnectionSilent: n.isConnectionSilent,
 		},
@@ -223,6 +228,7 @@ func (n *Node) ClusterMap() *wire.ClusterMap { return n.clusterMap.Load() }
 func (n *Node) GetStatus() Status {
 	status := *n.status.Load()
 	status.IsReady = status.IsReady && !n.isShuttingDown.Load()
+	status.NotServingReason = n.explainNotServing(status.Report.NodeId)
 	return status
 }
 
@@ -266,17 +272,22 @@ func (n *Node) updateClusterMap(clusterMap *wire.ClusterMap) {
 		}
 		n.config.Logger.Warn("this node has been removed from the cluster; stop it, or restart it on an empty data directory", "node_id", record.NodeId)
 	}
-	n.saveIdentity(record.Phase, record.NodeId, clusterMap, nil)
 	n.publishClusterMap(clusterMap)
-	host.SetClusterMap(clusterMap)
+	n.saveAndPassMap(host, clusterMap)
 }
 
 func (n *Node) publishClusterMap(clusterMap *wire.ClusterMap) {
-	n.clusterMap.Store(clusterMap)
+	for _, certificateID := range clusterMap.RevokedCertificateIds {
+		n.access.revocations.Revoke(certificateID)
+	}
+	if previous := n.clusterMap.Swap(clusterMap); previous != nil && len(clusterMap.Nodes) > len(previous.Nodes) && n.config.NotifyClients != nil {
+		n.config.NotifyClients(&wire.Response{NodeCount: uint32(len(clusterMap.Nodes))})
+	}
 	for _, w := range n.workers {
 		w.loop.Post(func() {
 			w.router.SetClusterMap(clusterMap)
 			w.router.SetNodeGeneration(clusterMap.Generation)
 		})
 	}
+	n.startProxy(clusterMap)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
@@ -21,6 +22,8 @@ const (
 	firstReportDelay = 10 * time.Millisecond
 	// reportTimeout is extended by the latency of the metadata leader.
 	reportTimeout = time.Second
+	// servingTimeout exceeds an election of the metadata group, which would otherwise fail the probes of all nodes at once.
+	servingTimeout = 5 * time.Second
 )
 
 // reporter schedules the node's reports to the metadata leader.
@@ -28,6 +31,9 @@ type reporter struct {
 	delay      time.Duration // Before the scheduled report.
 	generation uint64        // Of the one timer that is not superseded.
 	isSending  bool
+	clockLead  clockLead
+	// acknowledgedAt is the real time of the latest response of a metadata leader, for the monitoring only.
+	acknowledgedAt atomic.Pointer[time.Time]
 }
 
 func (n *Node) reportSoon() {
@@ -40,7 +46,11 @@ func (n *Node) scheduleReport(delay time.Duration) {
 	n.reporter.generation++
 	n.reporter.delay = delay
 	generation, interval := n.reporter.generation, n.settings.ReportInterval
-	n.loop.After(min(delay, interval), func() {
+	wait := delay
+	if delay >= interval {
+		wait = interval - n.loop.Now()%interval // The timers of an idle node expire together.
+	}
+	n.loop.After(wait, func() {
 		if generation != n.reporter.generation {
 			return
 		}
@@ -62,10 +72,13 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			return
 		}
 		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
-		report.Health, report.ProcessId = host.GetHealth(), n.getProcessID()
+		report.Health, report.Delays, report.ProcessId = host.GetHealth(), host.GetMonitor().GetReport(), n.getProcessID()
 		report.Generation, report.IsFrozen = n.ClusterMap().Generation, len(n.identity.record.Promises) > 0
 		report.Version = n.describeVersion()
-		report.Disk = n.config.GetDiskSpace()
+		report.Disk, report.WallTimeMs = n.config.GetDiskSpace(), n.readWallTimeMs()
+		if n.config.GetCertificateID != nil {
+			report.CertificateId = n.config.GetCertificateID()
+		}
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}
 		for _, reports := range shardReports {
 			maps.Copy(reportsByGroup, reports)
@@ -98,11 +111,24 @@ func isReady(clusterMap *wire.ClusterMap, report *wire.NodeReport) bool {
 		isConfirmed[replica.Status.Group] = clusterstatus.IsConfirmedVoter(replica.Status)
 	}
 	for group, assigned := range clusterMap.Groups {
-		if slices.Contains(assigned.NodeIds, report.NodeId) && !isConfirmed[keyspace.GroupID(group)] {
+		if slices.Contains(assigned.NodeIds, report.NodeId) && !isConfirmed[keyspace.GroupID(group)] && !isPendingChild(clusterMap, keyspace.GroupID(group)) {
 			return false
 		}
 	}
 	return placement.FindNode(clusterMap, report.NodeId).GetState() != wire.NodeState_REMOVED && !health.IsStalled(report.Health)
+}
+
+// explainNotServing returns Status.NotServingReason. A report passes through every loop and needs the oracle's node, as a transaction does.
+func (n *Node) explainNotServing(nodeID uint32) string {
+	switch acknowledgedAt := n.reporter.acknowledgedAt.Load(); {
+	case n.isShuttingDown.Load():
+		return "the node is shutting down"
+	case acknowledgedAt == nil || time.Since(*acknowledgedAt) > servingTimeout:
+		return "the node has no contact with a metadata leader"
+	case placement.FindNode(n.ClusterMap(), nodeID).GetState() != wire.NodeState_ACTIVE:
+		return "the node is drained or removed"
+	}
+	return ""
 }
 
 // sendReport sends report unless one is in flight, in which case the latest follows that one.
@@ -115,12 +141,23 @@ func (n *Node) sendReport(report *wire.NodeReport) {
 	n.router.Call(request, reportTimeout+n.router.GetLatency(keyspace.MetadataGroup), func(response *wire.Response) {
 		n.reporter.isSending = false
 		if result := response.GetAdmin().GetReport(); result != nil {
+			n.host.Load().GetMonitor().HandleVerdicts(report.Delays, result.Verdicts)
 			n.handleReportResponse(result)
 		} else {
 			n.handleMissingLeader()
 		}
 		if latest := n.status.Load().Report; latest != report {
 			n.sendReport(latest)
+		}
+	})
+}
+
+// sendDelayReport is SendReport of health.Dependencies.
+func (n *Node) sendDelayReport(report *wire.DelayReport) {
+	request := newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_DelayReport{DelayReport: report}})
+	n.router.Call(request, reportTimeout+n.router.GetLatency(keyspace.MetadataGroup), func(response *wire.Response) {
+		if host := n.host.Load(); host != nil {
+			host.GetMonitor().HandleVerdicts(report, response.GetAdmin().GetVerdicts())
 		}
 	})
 }
@@ -132,12 +169,33 @@ func (n *Node) handleReportResponse(response *wire.ReportResponse) {
 			return
 		}
 		n.identity.isIDUnconfirmed = false
+		n.reporter.acknowledgedAt.Store(new(time.Now()))
 		n.signer.SetKey(response.ProofKey)
+		n.compareAccessVersion(response.AccessVersion)
+		readCorrectedTimeMs := n.correctWallClock(response.MaxClusterTimeMs)
 		n.visitShards(func(s *hostedShard) {
+			s.AdvanceSplit()
 			s.SetWatermarks(response.Watermarks)
+			s.SetTime(response.ClusterTimeMs, response.MaxClusterTimeMs, readCorrectedTimeMs)
 			s.SetClusterVersion(clusterversion.GetActive(n.ClusterMap()))
 		})
 	}
+}
+
+// correctWallClock returns a function, safe on any loop, that reads the wall clock less its confirmed lead over maxClusterTimeMs.
+func (n *Node) correctWallClock(maxClusterTimeMs int64) func() int64 {
+	var leadMs int64
+	if maxClusterTimeMs != 0 {
+		leadMs = n.reporter.clockLead.record(n.readWallTimeMs()-maxClusterTimeMs, n.loop.Now(), 3*n.settings.ReportInterval/2)
+	}
+	return func() int64 { return n.readWallTimeMs() - leadMs }
+}
+
+func (n *Node) readWallTimeMs() int64 {
+	if n.config.ReadWallClock == nil {
+		return 0
+	}
+	return n.config.ReadWallClock().UnixMilli()
 }
 
 // visitShards calls visit for each open shard, on its loop.

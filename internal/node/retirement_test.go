@@ -1,14 +1,14 @@
 package node
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // startClusterWithRetiredMajority returns a cluster that node 1 has continued alone. Nodes 2 and 3 are stopped. They
@@ -88,7 +88,7 @@ func TestRecoverPassesOverARetiredMetadataLeader(t *testing.T) {
 	c.client = c.newClient()
 	c.client.SetClusterMap(c.getNode(2).ClusterMap())
 	c.getTimestamp() // The client's route now leads to the retired leader.
-	require.NoError(t, c.tryRecover())
+	require.NoError(t, c.tryConfirmedRecover())
 	c.writeValue("new")
 	require.Equal(t, "new", c.readValue())
 }
@@ -106,23 +106,37 @@ func TestNodeGetsTheTimestampsThatItRequestedBeforeARecovery(t *testing.T) {
 			issuedCount++
 		})
 	}
-	require.NoError(t, c.tryRecover(3))
+	require.NoError(t, c.tryConfirmedRecover(3))
 	c.scheduler.Advance(time.Second)
 	require.Equal(t, 3, issuedCount)
 }
 
-func TestLostMajorityThatReachesNoSurvivorServesNothing(t *testing.T) {
-	c := startClusterWithRetiredMajority(t)
-	c.writeValue("new")
-	c.stopNode(1)
-	c.restartNode(2)
-	c.restartNode(3)
-	c.client = c.newClient()
-	var violation error
-	if c.callLeader(newTimestampRequest()).Error == nil && c.prewriteValue(1, c.getTimestamp(), "lost", 1) == nil {
-		violation = errors.New("nodes 2 and 3 have acknowledged a write after their retirement")
+// Nodes 2 and 3 cannot distinguish a recovery of node 1 from its crash, after which they must serve.
+func TestRecoverRefusesToLeaveAMajorityThatMayServe(t *testing.T) {
+	for _, fault := range []string{"restart", "partition"} {
+		t.Run(fault, func(t *testing.T) {
+			c := startCluster(t, 3, 1, Config{})
+			c.getNode(1).isCutOff = true
+			c.scheduler.Advance(10 * time.Second)
+			c.dropsResponses = func(address string, source *process) bool { return source == nil && address != getAddress(1) }
+			if fault == "restart" {
+				c.stopNode(2)
+				c.stopNode(3)
+			}
+			for _, config := range []generation.Config{{AcceptsDataLoss: true}, {ClosesLossyShards: true, CurrentNodes: c.listAddresses()}} {
+				_, err := c.finishRecovery(c.startRecovery(config, 2, 3))
+				require.Equal(t, new(generation.SplitBrainError), err)
+			}
+			if c.dropsResponses, c.client = nil, c.newClient(); fault == "restart" {
+				c.restartNode(2)
+				c.restartNode(3)
+			}
+			c.writeValue("new")
+			c.getNode(1).isCutOff = false
+			require.Zero(t, c.waitUntilReady().Generation)
+			require.Equal(t, "new", c.readValue())
+		})
 	}
-	knownbug.Expect(t, violation)
 }
 
 // Only the dead node 3 has the latest value. Node 2 has rebooted on a copy that has everything that node 1 knows of it.
@@ -136,9 +150,10 @@ func TestRecoverDetectsACopyThatIsNewerThanTheOtherSurvivor(t *testing.T) {
 	c.stopNode(3)
 	c.restartNode(1)
 	require.NoError(t, c.startNode(2, staleCopy))
-	var violation error
-	if c.tryRecover(3) == nil && c.readValue() == "old" {
-		violation = errors.New("recover has succeeded, and an acknowledged write is lost")
-	}
-	knownbug.Expect(t, violation)
+	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, UnconfirmedNodes: []string{getAddress(1), getAddress(2)}}, c.tryRecover(3))
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{CurrentNodes: []string{"1"}}, 3))
+	require.ErrorContains(t, err, "--confirm-current "+getAddress(2)+";")
+	c.restartNode(3)
+	c.waitUntilReady()
+	require.Equal(t, "new", c.readValue())
 }

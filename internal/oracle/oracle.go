@@ -9,6 +9,7 @@ package oracle
 import (
 	"slices"
 
+	"github.com/primakv/primakv/internal/continuity/oracleclock"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
@@ -28,6 +29,8 @@ const (
 	windowSize keyspace.Timestamp = 1 << 30
 
 	maxQueueLength = 1 << 16
+
+	goldenRatio = 0x9e3779b97f4a7c15 // The multiplier of Fibonacci hashing.
 )
 
 // Group is what an Oracle asks of its Raft group.
@@ -45,6 +48,7 @@ type Oracle struct {
 	loop   eventloop.Loop
 	group  Group
 	signer *proof.Signer
+	clock  oracleclock.Clock
 
 	next          keyspace.Timestamp // Invariant: a multiple of TimestampStep, above all issued.
 	durableLimit  keyspace.Timestamp // Invariant: above all issued timestamps, of any term.
@@ -56,6 +60,7 @@ type Oracle struct {
 	confirming []rpc.Call
 	unreserved []rpc.Call // In need of a higher durableLimit.
 
+	clusterMap          *wire.ClusterMap // See SetClusterMap.
 	isRestoreIncomplete bool
 	isStopped           bool
 }
@@ -63,6 +68,7 @@ type Oracle struct {
 // Start begins a term. durableLimit must include all entries of earlier terms.
 func Start(loop eventloop.Loop, group Group, signer *proof.Signer, durableLimit keyspace.Timestamp) *Oracle {
 	o := &Oracle{loop: loop, group: group, signer: signer, next: getFirstAbove(durableLimit), durableLimit: durableLimit, proposedLimit: durableLimit}
+	o.clock.Set(oracleclock.Time(o.next*goldenRatio>>32)|2, loop.Now()) // A hash of next, which differs in each term.
 	o.reserveBeyond(o.next)
 	return o
 }
@@ -96,6 +102,18 @@ func (o *Oracle) SkipTimestamps(distance keyspace.Timestamp) keyspace.Timestamp 
 	o.reserveBeyond(o.next)
 	return o.next
 }
+
+// SkipPastLimit returns an unused timestamp of at least minTS, and issues only higher ones from now on. Their calls wait until the limit
+// that it proposes is committed, and so the rest of that entry.
+func (o *Oracle) SkipPastLimit(minTS keyspace.Timestamp) keyspace.Timestamp {
+	skipped := getFirstAbove(max(o.next, o.proposedLimit, minTS))
+	o.next = skipped + keyspace.TimestampStep
+	o.reserveBeyond(o.next)
+	return skipped
+}
+
+// SetClusterMap passes the committed map, before the limit of the same entry. A response has it if its splits are new to the sender.
+func (o *Oracle) SetClusterMap(clusterMap *wire.ClusterMap) { o.clusterMap = clusterMap }
 
 // SetRestoreIncomplete makes the oracle refuse applications, or serve them again. Without a timestamp,
 // they can neither read nor commit.
@@ -154,12 +172,12 @@ func (o *Oracle) serveCall(call rpc.Call) {
 		return
 	}
 	o.next = end
-	response := &wire.GetTimestampsResponse{First: first}
+	response := rpc.NewTimestampsResponse(request, first, o.clusterMap)
 	if request.SenderConfirms {
 		response.Leader = o.group.GetTerm()
 	}
 	timestampProof := o.signer.AppendTimestampProof(nil, end-keyspace.TimestampStep)
-	call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}, TimestampProof: timestampProof})
+	call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}, TimestampProof: timestampProof, OracleTimeMs: o.clock.Read(o.loop.Now())})
 }
 
 // reserveBeyond proposes a higher limit unless the proposed one reaches well past ts.

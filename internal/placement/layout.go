@@ -20,12 +20,13 @@ type layout struct {
 type domain struct{ replicaCount int }
 
 type node struct {
-	id         uint32
-	zone, host *domain
-	isTarget   bool // May receive replicas.
-	isLeaving  bool // Must give up its replicas.
-	isLive     bool
-	isActive   bool
+	id                uint32
+	zone, host        *domain
+	isTarget          bool // May receive replicas.
+	isLeaving         bool // Must give up its replicas.
+	isLive            bool
+	isActive          bool
+	isSlow, isAvoided bool // See Observation.AssessHost.
 	// Of shards only: the metadata group has little data, and must not displace a shard.
 	replicaCount, leaderCount int
 }
@@ -33,6 +34,7 @@ type node struct {
 type group struct {
 	id      keyspace.GroupID
 	members []*node // The first is the preferred leader.
+	weight  int     // What it adds to the leaderCount of its leader.
 }
 
 func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health) *layout {
@@ -56,7 +58,7 @@ func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health
 	}
 	l.separatesZones, l.separatesHosts = len(usableZones) >= shardReplicaCount, len(usableHosts) >= shardReplicaCount
 	for id, placement := range clusterMap.Groups {
-		g := &group{id: keyspace.GroupID(id)}
+		g := &group{id: keyspace.GroupID(id), weight: 1 + int(placement.ExtraWeight)}
 		for _, nodeID := range placement.NodeIds {
 			g.addMember(l.nodes[nodeID-1])
 		}
@@ -74,7 +76,7 @@ func getDomain(domains map[string]*domain, name string) *domain {
 
 func (l *layout) storeGroups(clusterMap *wire.ClusterMap) {
 	for id, g := range l.groups {
-		placement := new(wire.Placement)
+		placement := &wire.Placement{ExtraWeight: uint32(g.weight - 1)}
 		for _, member := range g.members {
 			placement.NodeIds = append(placement.NodeIds, member.id)
 		}
@@ -106,14 +108,18 @@ func (l *layout) chooseNode(g *group, excluded *node) *node {
 		start, skipCount = int(g.members[len(g.members)-1].id), max(int(g.id)-1, 0)/len(l.nodes)
 	}
 	var best []*node
-	var bestCost [6]int
+	var bestCost [8]int
+	successorCounts := l.countSuccessors(g)
 	for offset := range l.nodes {
 		candidate := l.nodes[(start+offset)%len(l.nodes)]
 		if !candidate.isTarget || slices.Contains(g.members, candidate) {
 			continue
 		}
 		shared := l.countConflicts(g, candidate, excluded)
-		cost := [...]int{shared[0], shared[1], candidate.replicaCount, candidate.host.replicaCount, candidate.zone.replicaCount, candidate.leaderCount}
+		cost := [...]int{
+			shared[0], shared[1], candidate.getAvoidanceCost(), candidate.replicaCount, candidate.host.replicaCount,
+			successorCounts[candidate.host], candidate.zone.replicaCount, candidate.leaderCount,
+		}
 		switch order := slices.Compare(cost[:], bestCost[:]); {
 		case len(best) == 0 || order < 0:
 			best, bestCost = append(best[:0], candidate), cost
@@ -127,6 +133,28 @@ func (l *layout) chooseNode(g *group, excluded *node) *node {
 	return best[skipCount%len(best)]
 }
 
+func (n *node) getAvoidanceCost() int {
+	if n.isAvoided {
+		return 1
+	}
+	return 0
+}
+
+// countSuccessors returns nil unless g has only its leader. It counts, by host, the leaderships that would move there if
+// the host of that leader failed.
+func (l *layout) countSuccessors(g *group) (counts map[*domain]int) {
+	if len(g.members) != 1 || !l.separatesHosts {
+		return nil
+	}
+	counts = map[*domain]int{}
+	for _, other := range l.groups[1:] {
+		if len(other.members) > 1 && other.members[0].host == g.members[0].host {
+			counts[other.members[1].host]++
+		}
+	}
+	return counts
+}
+
 // setMembers replaces the members of g and updates the counts.
 func (g *group) setMembers(members []*node) {
 	g.addCounts(-1)
@@ -138,7 +166,7 @@ func (g *group) addCounts(delta int) {
 	if g.id == keyspace.MetadataGroup || len(g.members) == 0 {
 		return
 	}
-	g.members[0].leaderCount += delta
+	g.members[0].leaderCount += delta * g.weight
 	for _, member := range g.members {
 		member.replicaCount += delta
 		member.host.replicaCount += delta

@@ -23,6 +23,8 @@ const (
 // Observation is what the reports say about a cluster.
 type Observation struct {
 	GetHealth func(nodeID uint32) Health
+	// AssessHost reports whether a node's host has been slow for long, and whether a move should avoid it. It may be nil.
+	AssessHost func(nodeID uint32) (isSlow, isAvoided bool)
 	// Leaders holds the status of each group's serving leader, or nil if it has none.
 	Leaders []*wire.ReplicaStatus
 }
@@ -37,6 +39,11 @@ func IsSettled(nodeIDs []uint32, leader *wire.ReplicaStatus) bool {
 // move starts while maxMoves groups are making progress with one.
 func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves int) *wire.ClusterMap {
 	l := newLayout(clusterMap, observation.GetHealth)
+	if observation.AssessHost != nil {
+		for _, n := range l.nodes {
+			n.isSlow, n.isAvoided = observation.AssessHost(n.id)
+		}
+	}
 	var settled []*group
 	isChanged := false
 	for id, leader := range observation.Leaders {
@@ -190,13 +197,13 @@ func (n *node) getRemovalPriority() int {
 }
 
 // improveMembers moves one replica of a healthy group, if that separates its replicas better, or
-// separates them as well and evens the replica counts.
+// separates them as well and restores a quorum without slow hosts, or else evens the replica counts.
 func (l *layout) improveMembers(g *group) bool {
 	if slices.ContainsFunc(g.members, func(member *node) bool { return !member.isTarget }) {
 		return false
 	}
 	var bestSource, bestTarget *node
-	bestGain := [...]int{0, 0, 1} // A difference of one replica is as even as possible.
+	bestGain := [...]int{0, 0, 0, 1} // A difference of one replica is as even as possible.
 	// Backward, so that the preferred leader moves only if it is the single best source.
 	for _, source := range slices.Backward(g.members) {
 		target := l.chooseNode(g, source)
@@ -204,9 +211,9 @@ func (l *layout) improveMembers(g *group) bool {
 			return false
 		}
 		before, after := l.countConflicts(g, source, source), l.countConflicts(g, target, source)
-		gain := [...]int{before[0] - after[0], before[1] - after[1], source.replicaCount - target.replicaCount}
+		gain := [...]int{before[0] - after[0], before[1] - after[1], g.getQuorumGain(source, target), source.replicaCount - target.replicaCount}
 		if g.id == keyspace.MetadataGroup {
-			gain[2] = 0
+			gain[3] = 0
 		}
 		if slices.Compare(gain[:], bestGain[:]) > 0 {
 			bestSource, bestTarget, bestGain = source, target, gain
@@ -218,6 +225,15 @@ func (l *layout) improveMembers(g *group) bool {
 	return bestSource != nil
 }
 
+// getQuorumGain is positive if each commit of g waits for a slow host and the move replaces one, and negative if target is avoided.
+func (g *group) getQuorumGain(source, target *node) int {
+	fastMembers := slices.DeleteFunc(slices.Clone(g.members), func(member *node) bool { return member.isSlow })
+	if source.isSlow && !target.isAvoided && len(fastMembers) <= len(g.members)/2 {
+		return 1
+	}
+	return -target.getAvoidanceCost()
+}
+
 // improveLeader prefers another member as leader if the first is leaving, or if that evens the
 // leader counts. It copies no data, so it does not count as a move.
 func (g *group) improveLeader() bool {
@@ -227,7 +243,7 @@ func (g *group) improveLeader() bool {
 			best = member
 		}
 	}
-	isUneven := g.id != keyspace.MetadataGroup && leader.isLive && leader.leaderCount > best.leaderCount+1
+	isUneven := g.id != keyspace.MetadataGroup && leader.isLive && leader.leaderCount > best.leaderCount+g.weight
 	if best == leader || !leader.isLeaving && !isUneven {
 		return false
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 
 const (
 	planCountsAStaleDisk      modelMutant = "a plan counts a stale disk"
+	planTrustsARestartedNode  modelMutant = "a plan trusts a restarted node"
 	planIgnoresPendingChanges modelMutant = "a plan checks only the committed configuration"
 	planChecksIncomingVoters  modelMutant = "a plan checks the incoming voters of a joint configuration"
 )
@@ -35,7 +37,7 @@ func (m *modelSearch) findUnsafePlan(s *modelState) string {
 			if usable != survivors {
 				break
 			}
-			if violation := s.checkPlan(logs); violation != "" {
+			if violation := cmp.Or(s.checkPlan(logs), s.checkPlan(m.hideStaleDisks(s, logs))); violation != "" {
 				return fmt.Sprintf("with the survivors %05b, %s", survivors, violation)
 			}
 		}
@@ -43,14 +45,24 @@ func (m *modelSearch) findUnsafePlan(s *modelState) string {
 	return ""
 }
 
+// hideStaleDisks returns logs as a planner sees them without evidence of a stale disk, and without a confirmation by the operator.
+func (m *modelSearch) hideStaleDisks(s *modelState, logs []*wire.ReplicaLog) (hidden []*wire.ReplicaLog) {
+	for _, log := range logs {
+		log = log.CloneVT()
+		log.HasLostState, log.IsTrusted = false, !s.replicas[log.ReplicaId-1].isRecovering || m.mutant == planTrustsARestartedNode
+		hidden = append(hidden, log)
+	}
+	return hidden
+}
+
 func (s *modelState) checkPlan(logs []*wire.ReplicaLog) string {
-	restart, isLossless := generation.PlanGroup(logs)
-	last := s.replicas[restart.SourceReplicaId-1].last
+	plan := generation.PlanGroup(logs)
+	last := s.replicas[plan.Restart.SourceReplicaId-1].last
 	isKept := func(entry logPosition) bool {
 		return entry.index <= last.index && s.getPrefix(last, entry.index) == entry
 	}
 	for term := range s.terms {
-		if t := &s.terms[term]; isLossless && t.lastIndex != 0 && !isKept(t.getPosition(t.commit)) {
+		if t := &s.terms[term]; plan.IsLossless() && t.lastIndex != 0 && !isKept(t.getPosition(t.commit)) {
 			return fmt.Sprintf("a lossless plan discards index %d, which was committed in term %d", t.commit, term)
 		}
 	}
@@ -68,7 +80,7 @@ func (m *modelSearch) describeLog(s *modelState, id int, knowsCommits bool) *wir
 	encode := func(p logPosition) *wire.LogPosition {
 		return &wire.LogPosition{Term: uint64(p.term), Index: uint64(p.index)}
 	}
-	log := &wire.ReplicaLog{ReplicaId: uint64(id + 1), Last: encode(r.last), HasLostState: r.isLost && m.mutant != planCountsAStaleDisk}
+	log := &wire.ReplicaLog{ReplicaId: uint64(id + 1), Last: encode(r.last), IsTrusted: true, HasLostState: r.isLost && m.mutant != planCountsAStaleDisk}
 	committed := s.getCommitted(r.last)
 	for index := uint8(1); index <= r.last.index; index++ {
 		entry := s.getPrefix(r.last, index)
@@ -100,7 +112,7 @@ func (m *modelSearch) describeLog(s *modelState, id int, knowsCommits bool) *wir
 
 func TestModelWithRecover(t *testing.T) {
 	for _, test := range []modelCase{
-		{"123", modelBudget{2, 1, 0, 1}, []modelMutant{planCountsAStaleDisk}},
+		{"123", modelBudget{2, 1, 0, 1}, []modelMutant{planCountsAStaleDisk, planTrustsARestartedNode}},
 		{"12345", modelBudget{1, 1, 0, 0}, nil},
 		{"12 12&123 123", modelBudget{1, 1, 0, 0}, []modelMutant{planIgnoresPendingChanges}},
 		{"123 123&12 12", modelBudget{1, 1, 0, 0}, []modelMutant{planChecksIncomingVoters}},

@@ -38,10 +38,11 @@ type sentRequest struct {
 // fakeCluster has the nodes a to d. Groups 0 and 1 are placed on a, b and c, and a leads them.
 type fakeCluster struct {
 	*eventloop.Scheduler
-	router     *router.Router
-	nodes      map[string]*fakeNode
-	clusterMap *wire.ClusterMap
-	sent       []sentRequest
+	router      *router.Router
+	nodes       map[string]*fakeNode
+	clusterMap  *wire.ClusterMap
+	liveNodeIDs []uint32
+	sent        []sentRequest
 	// serveRead, if set, replaces the leader's immediate reply to a read.
 	serveRead     func(rpc.Call)
 	lastTimestamp keyspace.Timestamp
@@ -108,7 +109,7 @@ func (c *fakeCluster) serve(address string, call rpc.Call) {
 	case node.isDown:
 		c.router.HandleDisconnect(address, errors.New("connection refused"))
 	case call.Request.GetGetClusterMap() != nil:
-		call.Reply(&wire.Response{Body: &wire.Response_ClusterMap{ClusterMap: c.clusterMap}})
+		call.Reply(&wire.Response{LiveNodeIds: c.liveNodeIDs, Body: &wire.Response_ClusterMap{ClusterMap: c.clusterMap}})
 	case isTermRequest(call.Request):
 		call.Reply(&wire.Response{Body: &wire.Response_Term{Term: &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term, FenceIndex: node.fenceIndex}}})
 	case node.leader != address && !call.Request.Relay:

@@ -40,11 +40,11 @@ func (r *Router) callOracle(request *wire.GetTimestampsRequest, timeout time.Dur
 	isWorthwhile := !r.timestamps.isOracleNear || request.Count >= minSharedCount || r.timestamps.isExpedited
 	r.timestamps.isExpedited = false
 	if !isWorthwhile || r.maps.current == nil || route.leader == "" || r.loop.Now() < r.timestamps.confirmationPauseEnd {
-		r.Call(newTimestampsRequest(request, false), timeout, done)
+		r.Call(r.newTimestampsRequest(request, false), timeout, done)
 		return
 	}
 	c := &confirmation{router: r, request: request, startedAt: r.loop.Now(), timeout: timeout, done: done}
-	r.Call(newTimestampsRequest(request, true), timeout, c.handleResponse)
+	r.Call(r.newTimestampsRequest(request, true), timeout, c.handleResponse)
 	for _, address := range route.addresses {
 		if address != route.leader {
 			c.pendingTermCount++
@@ -55,9 +55,9 @@ func (r *Router) callOracle(request *wire.GetTimestampsRequest, timeout time.Dur
 	}
 }
 
-func newTimestampsRequest(request *wire.GetTimestampsRequest, senderConfirms bool) *wire.Request {
+func (r *Router) newTimestampsRequest(request *wire.GetTimestampsRequest, senderConfirms bool) *wire.Request {
 	body := request.CloneVT()
-	body.SenderConfirms = senderConfirms
+	body.SenderConfirms, body.SplitCount = senderConfirms, r.GetLayout().SplitCount()
 	return &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_GetTimestamps{GetTimestamps: body}}
 }
 
@@ -90,7 +90,7 @@ func (c *confirmation) advance() {
 	case c.pendingTermCount == 0:
 		c.done = nil
 		r.timestamps.confirmationPauseEnd = r.loop.Now() + confirmationPause
-		r.Call(newTimestampsRequest(c.request, false), c.timeout, done) // Each timestampWaiter has its own timeout.
+		r.Call(r.newTimestampsRequest(c.request, false), c.timeout, done) // Each timestampWaiter has its own timeout.
 	}
 }
 

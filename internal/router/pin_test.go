@@ -2,15 +2,14 @@ package router_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func newPin(isRelease bool) *wire.Request {
@@ -51,15 +50,14 @@ func TestPinRenewalGoesToAllReplicasWhileTheLeaderIsSuspected(t *testing.T) {
 	require.Equal(t, []string{"a"}, c.sendAndListDestinations(newPin(true)))
 }
 
-func TestForwardedPinRenewalIsSentWhileNoLeaderIsKnown(t *testing.T) {
-	renewal, err := newPin(false).MarshalVT()
-	require.NoError(t, err)
-	envelope := &wire.Request{Group: 1, Body: &wire.Request_Forward{Forward: &wire.ForwardRequest{Request: renewal, IsHeartbeat: true}}}
+func TestProxiedPinRenewalIsSentWhileNoLeaderIsKnown(t *testing.T) {
 	c := newCluster()
+	c.router.SetProxyPolicy(router.AlwaysProxy)
+	require.Equal(t, []string{"a"}, c.sendAndListDestinations(newPin(false)))
 	c.router.HandleDisconnect("a", errors.New("connection reset"))
-	var violation error
-	if !slices.Contains(c.sendAndListDestinations(envelope), "a") {
-		violation = errors.New("the forwarded pin renewal was not sent to node a, which leads group 1")
+	c.nodes["a"].isUnresponsive = true // As if all calls were behind an upload.
+	for range 10 {
+		require.NotEmpty(t, c.sendAndListDestinations(newPin(false)))
+		c.Advance(time.Second)
 	}
-	knownbug.Expect(t, violation)
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/primakv/primakv/internal/continuity/oracleclock"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -32,6 +33,7 @@ type timestampBatcher struct {
 	// recoveredTS is 0, or a timestamp from after the latest known recovery of the metadata group.
 	recoveredTS    *atomic.Uint64
 	nodeGeneration *uint64 // nil for a client.
+	oracleClock    oracleclock.Clock
 }
 
 type timestampBatch struct {
@@ -50,6 +52,10 @@ func (r *Router) IgnoreRestore() { r.timestamps.ignoresRestore = true }
 
 // GetTimestamp implements rpc.Caller.
 func (r *Router) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
+	if above == 0 && r.GetProxy() != "" { // The proxy batches.
+		r.Call(r.newTimestampsRequest(&wire.GetTimestampsRequest{Count: 1}, false), timeout, func(response *wire.Response) { done(r.ReadTimestamp(response)) })
+		return
+	}
 	if len(r.timestamps.queued) >= maxCalls {
 		failure := rpc.Errorf(wire.ErrorCode_OVERLOADED, "%d callers are already waiting for a timestamp", maxCalls)
 		r.loop.Defer(func() { done(0, failure) })

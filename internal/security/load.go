@@ -53,7 +53,7 @@ func loadRoleKeyPair(directory string, role Role, roots *x509.CertPool) (tls.Cer
 	}
 	path := getCertificatePath(directory, string(role))
 	if actual := parseRole(pair.Leaf); actual != role {
-		return pair, fmt.Errorf("%s has role %q, expected %q", path, actual, role)
+		return pair, fmt.Errorf("%s has role %q, expected %q: its subject is %q, and needs OU=%s as its only organizational unit", path, actual, role, pair.Leaf.Subject, role)
 	}
 	if err := verifyChain(pair, x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 		return pair, fmt.Errorf("verify %s against ca.crt: %w", path, err)

@@ -29,13 +29,16 @@ func NewValidityCheck(config *tls.Config) func() error {
 }
 
 func verifyOwnCertificate(config *tls.Config) error {
-	options := x509.VerifyOptions{Roots: config.RootCAs}
-	if config.GetCertificate == nil {
-		return verifyChain(config.Certificates[0], options)
-	}
-	pair, err := config.GetCertificate(nil)
+	pair, err := getOwnKeyPair(config)
 	if err != nil {
 		return err
 	}
-	return verifyChain(*pair, options)
+	return verifyChain(*pair, x509.VerifyOptions{Roots: config.RootCAs})
+}
+
+func getOwnKeyPair(config *tls.Config) (*tls.Certificate, error) {
+	if config.GetCertificate == nil {
+		return &config.Certificates[0], nil
+	}
+	return config.GetCertificate(nil)
 }

@@ -91,7 +91,10 @@ func Start(config Config) (*Server, error) {
 func (s *Server) start(listener *nodeListener) error {
 	s.network = startNetwork(listener, s.address, s.config, s.reportFailure)
 	var err error
-	if !s.runUntilHalt(func() { err = s.startNodeOnIntactStore() }) {
+	if s.config.HealthListen != "" {
+		err = s.network.serveProbes(s.config.HealthListen)
+	}
+	if err == nil && !s.runUntilHalt(func() { err = s.startNodeOnIntactStore() }) {
 		s.network.close()
 		return s.explainFailure()
 	}
@@ -129,6 +132,11 @@ func (s *Server) startNode() error {
 		s.loops[index] = eventloop.StartPreciseRunner(s.store.log, transport.ProcessFlusher)
 		loops[index] = s.loops[index]
 	}
+	var proxyLoop eventloop.Loop
+	if len(loops) > 1 {
+		s.loops = append(s.loops, eventloop.StartRunner(s.store.log, transport.ProcessFlusher))
+		proxyLoop = s.loops[len(loops)]
+	}
 	memory := splitMemory(s.config.MemoryLimit)
 	var checkCertificate func() error
 	if s.config.TLS != nil {
@@ -142,9 +150,11 @@ func (s *Server) startNode() error {
 		Join:                s.config.Join,
 		ClusterID:           s.config.ClusterID,
 		Loops:               loops,
+		ProxyLoop:           proxyLoop,
 		Log:                 s.store.log,
 		Engine:              s.store.engine,
 		Sender:              s.network.pool,
+		NotifyClients:       s.network.pool.NotifyClients,
 		MemoryLimit:         memory.node,
 		VersionMemoryLimit:  memory.versions,
 		ShardMemoryLimit:    limitShardMemory(memory.shards, s.volume.GetSpace().TotalBytes),
@@ -157,7 +167,10 @@ func (s *Server) startNode() error {
 		OpenMarker:          s.openMarker,
 		MarkOnlyCopy:        s.markOnlyCopy,
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,
+		CallRandomAddress:   s.network.pool.CallRandomAddress,
 		CheckCertificate:    checkCertificate,
+		GetCertificateID:    func() string { return security.GetOwnCertificateID(s.config.TLS) },
+		ReadWallClock:       time.Now,
 		OutcomeRetention:    s.config.OutcomeRetention,
 		ReplaceAfter:        s.config.ReplaceAfter,
 	})

@@ -32,5 +32,6 @@ type leaderTxnState struct {
 	// undecidedAt is a time at which the primary had not decided. See watch.Source.QueryLockHolders.
 	undecidedAt       time.Duration
 	isQueriedForWatch bool
+	tagMask           uint64 // See lastingTxn. It is 0 until the transaction is lasting.
 	waiters           []request
 }

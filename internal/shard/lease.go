@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/primakv/primakv/internal/continuity/oracleclock"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -23,6 +24,23 @@ type lease struct {
 	isFenced bool
 	// maxReleasedTS covers the commits that this leader has exposed before applying them.
 	maxReleasedTS keyspace.Timestamp
+	// maxProposedTS covers the Commit commands that this leader has proposed.
+	maxProposedTS keyspace.Timestamp
+	// confirmedClock is Config.GetOracleClock at the start of the latest completed confirmation of the leadership.
+	confirmedClock oracleclock.Clock
+}
+
+// mayHaveLostTime reports whether the oracle's time sentAt disagrees with the leader. No election ends the lease of a leader that is
+// restored from a snapshot of its memory, but a confirmation shows it the lost time. See journal/continuous-trust.md.
+func (l *leader) mayHaveLostTime(sentAt oracleclock.Time) bool {
+	return l.config.GetOracleClock != nil && !l.lease.confirmedClock.Matches(sentAt, l.config.Loop.Now())
+}
+
+func (l *leader) getOracleClock() (clock oracleclock.Clock) {
+	if l.config.GetOracleClock != nil {
+		clock = l.config.GetOracleClock()
+	}
+	return clock
 }
 
 // observeTimestamp raises maxTS to ts, and arranges that the oracle passes it.

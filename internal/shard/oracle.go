@@ -37,7 +37,7 @@ func getRequestTimestamp(received *wire.Request) keyspace.Timestamp {
 	case *wire.Request_Scan:
 		return cmp.Or(body.Scan.Ts, body.Scan.SinceTs)
 	case *wire.Request_Prewrite:
-		return body.Prewrite.StartTs
+		return max(body.Prewrite.StartTs, body.Prewrite.MinCommitTs)
 	case *wire.Request_Validate:
 		return body.Validate.CommitTs
 	case *wire.Request_Commit:
@@ -134,12 +134,18 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	l.waiters[awaitsOracleReply], l.waiters[awaitsNextOracleSync], l.oracle.latestTS = nil, nil, oracleTS
 	l.waiterCount -= len(checked) + len(arrived)
 	l.config.Signer.RecordTimestamp(oracleTS)
+	l.advanceSplit() // The response may have had a new cluster map.
 	for index := range checked {
 		checked[index].precedesOracleTS = true
 	}
 	if oracleTS+leaseSpan/2 > l.lease.limit {
 		l.lease.limit = oracleTS + leaseSpan
 		l.extendLease()
+	}
+	// The requests of this node's own coordinator could not show that.
+	mayHaveLostTime := l.mayHaveLostTime(l.getOracleClock().Read(l.config.Loop.Now()))
+	if mayHaveLostTime && l.confirmingCount == 0 {
+		l.confirmQueries()
 	}
 	if !l.lease.isFenced {
 		l.lease.isFenced, l.lease.maxTS = true, max(l.lease.maxTS, oracleTS)
@@ -153,7 +159,11 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 		return ts > oracleTS
 	})
 	for _, r := range slices.Concat(checked, arrived) {
-		l.dispatchOrPark(r)
+		if mayHaveLostTime && rpc.UsesLease(r.Request) {
+			l.waitForConfirmation(r)
+		} else {
+			l.dispatchOrPark(r)
+		}
 	}
 	// Ending the sync only now lets the next one check all of the requests that were parked again.
 	if l.oracle.isInFlight = false; len(l.waiters[awaitsNextOracleSync]) > 0 {

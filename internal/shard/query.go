@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/proof"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -16,8 +17,13 @@ func (l *leader) handleQuery(r request) {
 		l.answerQuery(r)
 		return
 	}
+	l.waitForConfirmation(r)
+}
+
+// waitForConfirmation serves r, a query or a request that rpc.UsesLease, once a quorum has confirmed the leader.
+func (l *leader) waitForConfirmation(r request) {
 	if len(l.unconfirmed) >= maxWaiterCount {
-		l.refuseAsOverloaded(r, "status queries")
+		l.refuseAsOverloaded(r, "requests that wait for a quorum")
 		return
 	}
 	l.unconfirmed = append(l.unconfirmed, r)
@@ -28,11 +34,16 @@ func (l *leader) handleQuery(r request) {
 
 // confirmQueries starts a confirmation for the queries that have none. Confirmations end in the order of their starts.
 func (l *leader) confirmQueries() {
-	count := len(l.unconfirmed) - l.confirmingCount
+	count, clock := len(l.unconfirmed)-l.confirmingCount, l.getOracleClock()
 	l.confirmingCount += count
 	l.config.Replica.ConfirmLeadership(func() {
+		l.lease.confirmedClock = clock
 		for _, r := range l.unconfirmed[:count] {
-			l.answerQuery(r)
+			if rpc.UsesLease(r.Request) {
+				l.dispatchOrPark(r)
+			} else {
+				l.answerQuery(r)
+			}
 		}
 		l.unconfirmed, l.confirmingCount = slices.Delete(l.unconfirmed, 0, count), l.confirmingCount-count
 		if len(l.unconfirmed) > l.confirmingCount {
@@ -83,7 +94,13 @@ func (l *leader) answerQuery(r request) {
 
 // listLocks returns one page of the locks. Released locks block nobody and are left out.
 func (l *leader) listLocks(list *wire.ListLocksRequest) *wire.ListLocksResponse {
-	txns := slices.DeleteFunc(slices.Clone(l.locks.Txns()), func(txn *preparedTxn) bool {
+	var txns []*preparedTxn
+	if !list.IsExact {
+		txns = slices.Clone(l.locks.Txns())
+	} else if txn := l.locks.GetTxn(list.MinStartTs); txn != nil {
+		txns = append(txns, txn)
+	}
+	txns = slices.DeleteFunc(txns, func(txn *preparedTxn) bool {
 		return txn.Release() != nil || txn.Prewrite.StartTs < list.MinStartTs
 	})
 	slices.SortFunc(txns, func(a, b *preparedTxn) int { return cmp.Compare(a.Prewrite.StartTs, b.Prewrite.StartTs) })

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"maps"
+	"math"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -9,7 +11,7 @@ import (
 )
 
 const (
-	// reservationTimeout is how long a skip-locked scan hides an entry that it does not then lock.
+	// reservationTimeout is how long a skip-locked scan hides an entry that it does not then lock, unless its owner renews it.
 	reservationTimeout  = watch.OfferTimeout
 	maxReservationCount = 256 << 10
 )
@@ -23,8 +25,10 @@ type reservation struct {
 // reservationTable keeps concurrent skip-locked scans from returning the same entries. It is
 // advisory: a lost reservation costs a conflict.
 type reservationTable struct {
-	owners   map[string]uint64
-	byExpiry []reservation // Includes released reservations until they expire.
+	owners      map[string]uint64
+	byExpiry    []reservation            // Includes released reservations until they expire.
+	renewedAt   map[uint64]time.Duration // By owner.
+	nextResetAt time.Duration            // Of leader.skipScanner and renewedAt.
 }
 
 // isTaken reports whether a skip-locked scan of owner at ts must skip key. The sweeper
@@ -39,6 +43,20 @@ func (l *leader) isTaken(key []byte, ts keyspace.Timestamp, owner uint64) bool {
 		}
 	}
 	return l.intents.coversKeys(ts, key)
+}
+
+// findHolder implements skipscan.FindHolder.
+func (l *leader) findHolder(key []byte) (owner uint64, isHeld bool) {
+	return l.reservations.owners[string(key)], l.isTaken(key, 0, 0) && l.findAbortingLock(key, math.MaxInt64) == nil
+}
+
+// freeKeys follows the proposal of an abort of mutations, and each outcome that may free one of their entries.
+func (l *leader) freeKeys(mutations []*wire.Mutation, isCommitted bool) {
+	for _, mutation := range mutations {
+		if !isCommitted || mutation.Operation != wire.Operation_DELETE {
+			l.skipScanner.FreeKey(mutation.Key)
+		}
+	}
 }
 
 // findAbortingLock returns a lock on key for which a skip-locked scan that arrived at arrivedAt must wait, or nil.
@@ -68,7 +86,7 @@ func (t *reservationTable) isReservedByOther(key []byte, owner uint64) bool {
 func (l *leader) reserveEntries(entries []*wire.KeyValue, owner uint64) {
 	table := &l.reservations
 	if table.owners == nil {
-		table.owners = map[string]uint64{}
+		table.owners, table.renewedAt = map[string]uint64{}, map[uint64]time.Duration{}
 	}
 	for _, entry := range entries[:min(len(entries), maxReservationCount-len(table.byExpiry))] {
 		key := string(entry.Key)
@@ -85,16 +103,49 @@ func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReser
 	r.Reply(new(wire.Response))
 }
 
+// endReservations follows the locking of mutations, or their commit in one phase, which frees the entries that remain.
+func (l *leader) endReservations(mutations []*wire.Mutation, isCommitted bool) {
+	for _, mutation := range mutations {
+		if key := keyspace.AliasKey(mutation.Key); isCommitted && mutation.Operation != wire.Operation_DELETE {
+			l.releaseReservation(key, l.reservations.owners[key])
+		} else {
+			delete(l.reservations.owners, key)
+		}
+	}
+}
+
 // releaseReservation ends a reservation that no lock has replaced.
 func (l *leader) releaseReservation(key string, owner uint64) {
 	if current, isReserved := l.reservations.owners[key]; isReserved && current == owner {
 		delete(l.reservations.owners, key)
+		l.skipScanner.FreeKey([]byte(key))
 		l.watches.NotifyKey(key, 0)
 	}
 }
 
+// renewReservations gives another reservationTimeout to the reservations of owners that would expire within one.
+func (l *leader) renewReservations(owners []uint64) {
+	if t := &l.reservations; len(t.byExpiry) > 0 {
+		for _, owner := range owners[:min(len(owners), maxReservationCount-len(t.renewedAt))] {
+			t.renewedAt[owner] = l.config.Loop.Now()
+		}
+	}
+}
+
 func (l *leader) expireReservations() {
-	for t := &l.reservations; len(t.byExpiry) > 0 && t.byExpiry[0].expiresAt <= l.config.Loop.Now(); t.byExpiry = t.byExpiry[1:] {
-		l.releaseReservation(t.byExpiry[0].key, t.byExpiry[0].owner)
+	t, now := &l.reservations, l.config.Loop.Now()
+	if now >= t.nextResetAt {
+		t.nextResetAt = now + reservationTimeout
+		l.skipScanner.Reset()
+		maps.DeleteFunc(t.renewedAt, func(_ uint64, renewedAt time.Duration) bool { return now-renewedAt >= reservationTimeout })
+	}
+	for len(t.byExpiry) > 0 && t.byExpiry[0].expiresAt <= now {
+		expired := t.byExpiry[0]
+		t.byExpiry = t.byExpiry[1:]
+		if renewedAt, exists := t.renewedAt[expired.owner]; exists && now-renewedAt < reservationTimeout && t.owners[expired.key] == expired.owner {
+			t.byExpiry = append(t.byExpiry, reservation{expired.key, expired.owner, now + reservationTimeout})
+		} else {
+			l.releaseReservation(expired.key, expired.owner)
+		}
 	}
 }

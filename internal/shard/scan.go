@@ -23,6 +23,7 @@ type scanQuery struct {
 	remainder         *wire.KeyRange // The part of Range that is not known to be empty at ts.
 	emptyPreloadCount int
 	arrivedAt         time.Duration
+	skippedHolders    []*preparedTxn // Of the locks that collectEntries has skipped before the first entry.
 }
 
 func (l *leader) handleScan(r request, body *wire.ScanRequest) {
@@ -36,7 +37,15 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	if !l.tryStartRead(r, scan.ts, scan.ts) {
 		return
 	}
-	entries, pause, abortingLock := l.collectEntries(scan)
+	if scan.RotationTime != 0 {
+		l.scanRotation(r, scan)
+		return
+	}
+	if held := l.findHeaderLock(scan); held != nil {
+		l.waitForLock(r, held)
+		return
+	}
+	entries, pause, abortingLock := l.collectEntries(&scan)
 	if abortingLock != nil {
 		l.waitForLock(r, abortingLock)
 		return
@@ -68,7 +77,13 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		_, remainder = splitRange(scan.Range, getBoundaryBefore(scan, nextKey), scan.Reverse)
 	}
 	if scan.SkipLocked {
-		l.reserveEntries(entries, scan.owner)
+		if !startsWithHeader(entries, scan.Range.GetStart()) {
+			l.reserveEntries(entries, scan.owner)
+		} else if len(entries) > 1 {
+			// The header may forbid the use of the entries. The release of their reservations would give the group its next turn at once.
+			entries, nextKey = entries[:1], nil
+			_, remainder = splitRange(scan.Range, getBoundaryAfter(scan, entries[0].Key), scan.Reverse)
+		}
 		if len(entries) == 0 && remainder == nil {
 			l.watches.RepeatOffer(keyspace.AliasKey(scan.Range.GetStart()))
 		}
@@ -76,9 +91,15 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		return
 	}
 	l.counters.Scans++
+	if scan.DeletesKeys && len(entries) > 0 { // checkPrewrite refuses the page of a reverse scan.
+		l.deletePage(r, scan.ts, entries, remainder)
+		return
+	}
 	response := &wire.ScanResponse{Entries: entries, Remainder: remainder, NextKey: nextKey}
 	if scan.SkipLocked {
-		response.HasUnresolvedLock = len(entries) == 0 && l.hasUnresolvedLock(scan.Range)
+		if len(entries) == 0 {
+			response.PrimaryShards = l.listPrimaryShards(scan.skippedHolders, scan.Range)
+		}
 		response.Validity = l.startValidity(scan.SinceTs, scan.ts)
 		for _, entry := range entries {
 			l.includeKey(response.Validity, entry.Key)
@@ -89,17 +110,34 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	r.Reply(&wire.Response{Body: &wire.Response_Scan{Scan: response}})
 }
 
+// findHeaderLock returns a lock on the header at which a skip-locked scan starts, or nil. A header restricts the use of its
+// group's entries, and its commit may have been acknowledged, so the scan must not skip it.
+func (l *leader) findHeaderLock(scan scanQuery) *lock {
+	if start := scan.Range.GetStart(); scan.SkipLocked && keyspace.IsHeader(keyspace.AliasKey(start)) {
+		return l.locks.GetLocks(start)
+	}
+	return nil
+}
+
+// startsWithHeader reports whether the first of entries is the header of a tag group and equals start.
+func startsWithHeader(entries []*wire.KeyValue, start []byte) bool {
+	return len(entries) > 0 && bytes.Equal(entries[0].Key, start) && keyspace.IsHeader(keyspace.AliasKey(start))
+}
+
 // collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
 // part of the range from the rest. The page is invalid if there is an abortingLock: see findAbortingLock.
-func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause mvcc.Pause, abortingLock *lock) {
+func (l *leader) collectEntries(scan *scanQuery) (entries []*wire.KeyValue, pause mvcc.Pause, abortingLock *lock) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
-		Start: scan.remainder.GetStart(), End: scan.remainder.GetEnd(), TS: scan.ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
-		ExpectedCount: limit, EmptyPreloadCount: scan.emptyPreloadCount,
+		Start: scan.remainder.GetStart(), End: scan.remainder.GetEnd(), TS: scan.ts, Reverse: scan.Reverse,
+		SkipChanged: scan.SkipLocked || scan.DeletesKeys, ExpectedCount: limit, EmptyPreloadCount: scan.emptyPreloadCount,
 	}
 	size := 0
-	pause = l.store.Scan(options, func(key, value []byte) bool {
+	pause = l.scanHeldKeys(options, scan.owner, scan.SkipLocked, func(key, value []byte) bool {
 		if scan.SkipLocked && l.isTaken(key, scan.ts, scan.owner) {
+			if held := l.locks.GetLocks(key); held != nil && len(entries) == 0 {
+				scan.skippedHolders = append(scan.skippedHolders, held.Txn)
+			}
 			abortingLock = l.findAbortingLock(key, scan.arrivedAt)
 			return abortingLock == nil
 		}
@@ -108,13 +146,23 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause
 		}
 		buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 		entries = append(entries, &wire.KeyValue{Key: buffer[:len(key)], Value: buffer[len(key):]})
+		if !scan.SkipLocked {
+			entries[len(entries)-1].ExpiryMs = l.store.GetVisitedExpiry()
+		}
 		size += len(buffer)
-		return !isPageFull(scan, len(entries), size)
+		return !isPageFull(*scan, len(entries), size)
 	})
-	if !isPageFull(scan, len(entries), size) {
+	if !isPageFull(*scan, len(entries), size) {
 		return entries, pause, abortingLock
 	}
-	return entries, mvcc.Pause{Resume: getBoundaryAfter(scan, entries[len(entries)-1].Key)}, nil
+	return entries, mvcc.Pause{Resume: getBoundaryAfter(*scan, entries[len(entries)-1].Key)}, nil
+}
+
+func (l *leader) scanStore(options mvcc.ScanOptions, owner uint64, skipsLocked bool, visit func(key, value []byte) bool) mvcc.Pause {
+	if skipsLocked {
+		return l.skipScanner.Scan(options, owner, visit)
+	}
+	return l.store.Scan(options, visit)
 }
 
 // splitRange cuts whole at boundary. remainder is nil if it is empty.

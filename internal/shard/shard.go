@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/continuity/oracleclock"
 	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
@@ -31,7 +32,7 @@ import (
 // Config holds the dependencies of a Shard.
 type Config struct {
 	Group      keyspace.GroupID
-	ShardCount int
+	ShardCount int // The initial shards of the cluster.
 	Loop       eventloop.Loop
 	Space      engine.Space
 	Replica    multiraft.Replica
@@ -43,6 +44,13 @@ type Config struct {
 	Signer     *proof.Signer         // Shared by the shards of a node.
 	Logger     *slog.Logger
 	Versions   clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
+	// GetOracleClock returns the clock of Caller. If it is nil, no request shows lost time.
+	GetOracleClock func() oracleclock.Clock
+	// GetClusterMap and GetLayout are those of the router behind Caller. They may be nil if the cluster has no split.
+	GetClusterMap func() *wire.ClusterMap
+	GetLayout     func() keyspace.Layout
+	// SplitPageSize bounds the bytes in a page of a split. 0 selects defaultPageSize.
+	SplitPageSize int
 }
 
 // Shard implements multiraft.StateMachine.
@@ -64,12 +72,14 @@ type Shard struct {
 	counters      Counters
 	commandBuffer decode.CommandBuffer
 	writeLatency  latencyHistogram
+
+	replicationDelay loadcontrol.DelayMeter
 }
 
 var (
 	_ multiraft.BackgroundApplier = (*Shard)(nil)
 	_ multiraft.PartialApplier    = (*Shard)(nil)
-	_ multiraft.ValueLoader       = (*Shard)(nil)
+	_ multiraft.Committer         = (*Shard)(nil)
 )
 
 // Open loads the last checkpoint in config.Space.

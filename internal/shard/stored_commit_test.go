@@ -25,9 +25,9 @@ func TestEntryCommitsTheValuesOfOneLargeTransaction(t *testing.T) {
 	require.Len(t, h.leader.leader.proposals.entries, txnCount)
 	for range txnCount {
 		data := h.leader.TakeProposal()
-		require.Equal(t, keyspace.MaxValueSize, h.leader.MeasureLoadedValues(data))
-		require.Zero(t, h.follower.MeasureLoadedValues(data), "the follower has the values in memory")
+		require.InDelta(t, keyspace.MaxValueSize, h.leader.MeasureCommits(data), 2<<10)
+		require.Equal(t, h.leader.MeasureCommits(data), h.follower.MeasureCommits(data), "the follower copies its values from memory")
 		h.leader.Apply(data, true)
 	}
-	require.False(t, h.leader.locks.HasStoredValues())
+	require.False(t, h.leader.locks.HasLargeCommits())
 }

@@ -146,7 +146,13 @@ type ReplicaLog struct {
 	// The disk is known to lack entries that the replica has acknowledged.
 	HasLostState bool `protobuf:"varint,8,opt,name=has_lost_state,json=hasLostState,proto3" json:"has_lost_state,omitempty"`
 	// A position that every member has acknowledged. The log of a member that ends before it is a stale copy.
-	Replicated    *LogPosition `protobuf:"bytes,9,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	Replicated *LogPosition `protobuf:"bytes,9,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	// The replica has caught up and run continuously since, so it is no old copy.
+	IsTrusted bool `protobuf:"varint,10,opt,name=is_trusted,json=isTrusted,proto3" json:"is_trusted,omitempty"`
+	// The content of the entries up to last.
+	LastChecksums *EntryChecksums `protobuf:"bytes,11,opt,name=last_checksums,json=lastChecksums,proto3" json:"last_checksums,omitempty"`
+	// The replica has appended the entries of its last term as their leader.
+	IsAuthor      bool `protobuf:"varint,12,opt,name=is_author,json=isAuthor,proto3" json:"is_author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +248,27 @@ func (x *ReplicaLog) GetReplicated() *LogPosition {
 		return x.Replicated
 	}
 	return nil
+}
+
+func (x *ReplicaLog) GetIsTrusted() bool {
+	if x != nil {
+		return x.IsTrusted
+	}
+	return false
+}
+
+func (x *ReplicaLog) GetLastChecksums() *EntryChecksums {
+	if x != nil {
+		return x.LastChecksums
+	}
+	return nil
+}
+
+func (x *ReplicaLog) GetIsAuthor() bool {
+	if x != nil {
+		return x.IsAuthor
+	}
+	return false
 }
 
 type LogPosition struct {
@@ -764,7 +791,7 @@ var File_wire_generation_proto protoreflect.FileDescriptor
 
 const file_wire_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x15wire/generation.proto\x12\fprimakv.wire\x1a\x15wire/settlement.proto\"J\n" +
+	"\x15wire/generation.proto\x12\fprimakv.wire\x1a\x0fwire/raft.proto\x1a\x15wire/settlement.proto\"J\n" +
 	"\x11GenerationPromise\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -773,7 +800,7 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\rFreezeRequest\x129\n" +
 	"\apromise\x18\x01 \x01(\v2\x1f.primakv.wire.GenerationPromiseR\apromise\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\x06R\tprocessId\"\x97\x03\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\"\x98\x04\n" +
 	"\n" +
 	"ReplicaLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -789,7 +816,12 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x0ehas_lost_state\x18\b \x01(\bR\fhasLostState\x129\n" +
 	"\n" +
 	"replicated\x18\t \x01(\v2\x19.primakv.wire.LogPositionR\n" +
-	"replicated\"7\n" +
+	"replicated\x12\x1d\n" +
+	"\n" +
+	"is_trusted\x18\n" +
+	" \x01(\bR\tisTrusted\x12C\n" +
+	"\x0elast_checksums\x18\v \x01(\v2\x1c.primakv.wire.EntryChecksumsR\rlastChecksums\x12\x1b\n" +
+	"\tis_author\x18\f \x01(\bR\bisAuthor\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"+\n" +
@@ -853,7 +885,8 @@ var file_wire_generation_proto_goTypes = []any{
 	(*LossReport)(nil),        // 8: primakv.wire.LossReport
 	(*ShardLoss)(nil),         // 9: primakv.wire.ShardLoss
 	(*LossReports)(nil),       // 10: primakv.wire.LossReports
-	(*PartialTxn)(nil),        // 11: primakv.wire.PartialTxn
+	(*EntryChecksums)(nil),    // 11: primakv.wire.EntryChecksums
+	(*PartialTxn)(nil),        // 12: primakv.wire.PartialTxn
 }
 var file_wire_generation_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.FreezeRequest.promise:type_name -> primakv.wire.GenerationPromise
@@ -862,15 +895,16 @@ var file_wire_generation_proto_depIdxs = []int32{
 	3,  // 3: primakv.wire.ReplicaLog.last:type_name -> primakv.wire.LogPosition
 	4,  // 4: primakv.wire.ReplicaLog.voter_sets:type_name -> primakv.wire.VoterSet
 	3,  // 5: primakv.wire.ReplicaLog.replicated:type_name -> primakv.wire.LogPosition
-	8,  // 6: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
-	9,  // 7: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
-	11, // 8: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
-	8,  // 9: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 6: primakv.wire.ReplicaLog.last_checksums:type_name -> primakv.wire.EntryChecksums
+	8,  // 7: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
+	9,  // 8: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
+	12, // 9: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
+	8,  // 10: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_generation_proto_init() }
@@ -878,6 +912,7 @@ func file_wire_generation_proto_init() {
 	if File_wire_generation_proto != nil {
 		return
 	}
+	file_wire_raft_proto_init()
 	file_wire_settlement_proto_init()
 	file_wire_generation_proto_msgTypes[7].OneofWrappers = []any{
 		(*RecoveryUpdate_AddLoss)(nil),

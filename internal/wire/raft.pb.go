@@ -381,6 +381,12 @@ type RaftMessage struct {
 	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
 	// The sender's node is short of memory, and its leader should refuse large writes.
 	IsShortOfMemory bool `protobuf:"varint,41,opt,name=is_short_of_memory,json=isShortOfMemory,proto3" json:"is_short_of_memory,omitempty"`
+	// The storage debt of the sender's node, in the unit of Response.pressure.
+	DebtPressure uint32 `protobuf:"varint,80,opt,name=debt_pressure,json=debtPressure,proto3" json:"debt_pressure,omitempty"`
+	// Likewise, its wait for flushes, which slows only large writes.
+	FlushPressure uint32 `protobuf:"varint,90,opt,name=flush_pressure,json=flushPressure,proto3" json:"flush_pressure,omitempty"`
+	// If not 0: the memory for small locks on the sender's node, and as much for large ones.
+	LockLimitMib uint32 `protobuf:"varint,91,opt,name=lock_limit_mib,json=lockLimitMib,proto3" json:"lock_limit_mib,omitempty"`
 	// The sender's node is shutting down, and its leader should demote it.
 	IsShuttingDown bool            `protobuf:"varint,67,opt,name=is_shutting_down,json=isShuttingDown,proto3" json:"is_shutting_down,omitempty"`
 	RecordRequest  *RecordRequest  `protobuf:"bytes,70,opt,name=record_request,json=recordRequest,proto3" json:"record_request,omitempty"`
@@ -393,7 +399,9 @@ type RaftMessage struct {
 	MinRecipientTimeMs uint64 `protobuf:"varint,66,opt,name=min_recipient_time_ms,json=minRecipientTimeMs,proto3" json:"min_recipient_time_ms,omitempty"`
 	// In an append whose log_term is an earlier term: the entries through index. In a vote or pre-vote response: the
 	// sender's last entries within the candidate's log.
-	Checksums     *EntryChecksums `protobuf:"bytes,72,opt,name=checksums,proto3" json:"checksums,omitempty"`
+	Checksums *EntryChecksums `protobuf:"bytes,72,opt,name=checksums,proto3" json:"checksums,omitempty"`
+	// In a RAFT_HEARTBEAT or its response: the sender is idle, and expects one heartbeat per second.
+	IsQuiescent   bool `protobuf:"varint,73,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +646,27 @@ func (x *RaftMessage) GetIsShortOfMemory() bool {
 	return false
 }
 
+func (x *RaftMessage) GetDebtPressure() uint32 {
+	if x != nil {
+		return x.DebtPressure
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetFlushPressure() uint32 {
+	if x != nil {
+		return x.FlushPressure
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetLockLimitMib() uint32 {
+	if x != nil {
+		return x.LockLimitMib
+	}
+	return 0
+}
+
 func (x *RaftMessage) GetIsShuttingDown() bool {
 	if x != nil {
 		return x.IsShuttingDown
@@ -692,6 +721,13 @@ func (x *RaftMessage) GetChecksums() *EntryChecksums {
 		return x.Checksums
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetIsQuiescent() bool {
+	if x != nil {
+		return x.IsQuiescent
+	}
+	return false
 }
 
 // The content of consecutive entries of one term.
@@ -995,8 +1031,8 @@ type SnapshotAck struct {
 	Result       SnapshotResult `protobuf:"varint,3,opt,name=result,proto3,enum=primakv.wire.SnapshotResult" json:"result,omitempty"`
 	// The highest send_time of the messages that next_sequence reflects.
 	SendTime int64 `protobuf:"varint,4,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	// The number of snapshots that the recipient's node is receiving.
-	TransferCount uint32 `protobuf:"varint,5,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
+	// The divisor of the transfer's rate that the recipient's other snapshots and its load require.
+	RateDivisor   uint32 `protobuf:"varint,5,opt,name=rate_divisor,json=rateDivisor,proto3" json:"rate_divisor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,9 +1095,9 @@ func (x *SnapshotAck) GetSendTime() int64 {
 	return 0
 }
 
-func (x *SnapshotAck) GetTransferCount() uint32 {
+func (x *SnapshotAck) GetRateDivisor() uint32 {
 	if x != nil {
-		return x.TransferCount
+		return x.RateDivisor
 	}
 	return 0
 }
@@ -1883,7 +1919,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x95\f\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xaa\r\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1923,7 +1959,10 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12>\n" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12+\n" +
-	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12(\n" +
+	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12#\n" +
+	"\rdebt_pressure\x18P \x01(\rR\fdebtPressure\x12%\n" +
+	"\x0eflush_pressure\x18Z \x01(\rR\rflushPressure\x12$\n" +
+	"\x0elock_limit_mib\x18[ \x01(\rR\flockLimitMib\x12(\n" +
 	"\x10is_shutting_down\x18C \x01(\bR\x0eisShuttingDown\x12B\n" +
 	"\x0erecord_request\x18F \x01(\v2\x1b.primakv.wire.RecordRequestR\rrecordRequest\x12E\n" +
 	"\x0frecord_response\x18G \x01(\v2\x1c.primakv.wire.RecordResponseR\x0erecordResponse\x12*\n" +
@@ -1931,7 +1970,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x0esender_time_ms\x18@ \x01(\x04R\fsenderTimeMs\x120\n" +
 	"\x14recipient_process_id\x18A \x01(\aR\x12recipientProcessId\x121\n" +
 	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMs\x12:\n" +
-	"\tchecksums\x18H \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksumsJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"]\n" +
+	"\tchecksums\x18H \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksums\x12!\n" +
+	"\fis_quiescent\x18I \x01(\bR\visQuiescentJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"]\n" +
 	"\x0eEntryChecksums\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1954,14 +1994,14 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x17\n" +
 	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12\x1b\n" +
 	"\tsend_time\x18\a \x01(\x03R\bsendTime\x12\x19\n" +
-	"\bis_probe\x18\b \x01(\bR\aisProbe\"\xcd\x01\n" +
+	"\bis_probe\x18\b \x01(\bR\aisProbe\"\xc9\x01\n" +
 	"\vSnapshotAck\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\x124\n" +
 	"\x06result\x18\x03 \x01(\x0e2\x1c.primakv.wire.SnapshotResultR\x06result\x12\x1b\n" +
-	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12%\n" +
-	"\x0etransfer_count\x18\x05 \x01(\rR\rtransferCount\"\x80\x01\n" +
+	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12!\n" +
+	"\frate_divisor\x18\x05 \x01(\rR\vrateDivisor\"\x80\x01\n" +
 	"\rRecordRequest\x12\x17\n" +
 	"\apage_id\x18\x01 \x01(\x06R\x06pageId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x16\n" +

@@ -52,6 +52,9 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RepairIndex = m.RepairIndex
 	r.RecipientLag = m.RecipientLag
 	r.IsShortOfMemory = m.IsShortOfMemory
+	r.DebtPressure = m.DebtPressure
+	r.FlushPressure = m.FlushPressure
+	r.LockLimitMib = m.LockLimitMib
 	r.IsShuttingDown = m.IsShuttingDown
 	r.RecordRequest = m.RecordRequest.CloneVT()
 	r.RecordResponse = m.RecordResponse.CloneVT()
@@ -60,6 +63,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RecipientProcessId = m.RecipientProcessId
 	r.MinRecipientTimeMs = m.MinRecipientTimeMs
 	r.Checksums = m.Checksums.CloneVT()
+	r.IsQuiescent = m.IsQuiescent
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -197,7 +201,7 @@ func (m *SnapshotAck) CloneVT() *SnapshotAck {
 	r.NextSequence = m.NextSequence
 	r.Result = m.Result
 	r.SendTime = m.SendTime
-	r.TransferCount = m.TransferCount
+	r.RateDivisor = m.RateDivisor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -499,6 +503,39 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockLimitMib != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockLimitMib))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.FlushPressure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlushPressure))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.DebtPressure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DebtPressure))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.IsQuiescent {
+		i--
+		if m.IsQuiescent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Checksums != nil {
 		size, err := m.Checksums.MarshalToSizedBufferVT(dAtA[:i])
@@ -1100,8 +1137,8 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TransferCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferCount))
+	if m.RateDivisor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RateDivisor))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2066,6 +2103,18 @@ func (m *RaftMessage) SizeVT() (n int) {
 		l = m.Checksums.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsQuiescent {
+		n += 3
+	}
+	if m.DebtPressure != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DebtPressure))
+	}
+	if m.FlushPressure != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FlushPressure))
+	}
+	if m.LockLimitMib != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockLimitMib))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2182,8 +2231,8 @@ func (m *SnapshotAck) SizeVT() (n int) {
 	if m.SendTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTime))
 	}
-	if m.TransferCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferCount))
+	if m.RateDivisor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RateDivisor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3439,6 +3488,83 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuiescent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuiescent = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DebtPressure", wireType)
+			}
+			m.DebtPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DebtPressure |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlushPressure", wireType)
+			}
+			m.FlushPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FlushPressure |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockLimitMib", wireType)
+			}
+			m.LockLimitMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockLimitMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4168,9 +4294,9 @@ func (m *SnapshotAck) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TransferCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RateDivisor", wireType)
 			}
-			m.TransferCount = 0
+			m.RateDivisor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4180,7 +4306,7 @@ func (m *SnapshotAck) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TransferCount |= uint32(b&0x7F) << shift
+				m.RateDivisor |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7462,6 +7588,83 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuiescent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuiescent = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DebtPressure", wireType)
+			}
+			m.DebtPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DebtPressure |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlushPressure", wireType)
+			}
+			m.FlushPressure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FlushPressure |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockLimitMib", wireType)
+			}
+			m.LockLimitMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockLimitMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8185,9 +8388,9 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TransferCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RateDivisor", wireType)
 			}
-			m.TransferCount = 0
+			m.RateDivisor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8197,7 +8400,7 @@ func (m *SnapshotAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TransferCount |= uint32(b&0x7F) << shift
+				m.RateDivisor |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -58,13 +58,24 @@ func (f *faultInjector) isolateNode() {
 	f.sleepForOutage()
 }
 
-// restartBesideDeadNode requires every shard to serve before the dead node returns.
+// restartBesideDeadNode restarts a node before the demotion of a dead one, which the shards may then wait for, and again after it.
+// That time, every shard must serve before the dead node returns.
 func (f *faultInjector) restartBesideDeadNode() {
+	const maxDemotionDelay = 12 * time.Second // See docs/replication.md.
 	nodes := f.chooseNodes(2)
-	nodes[0].stop(syscall.SIGKILL)
+	killAndRestart := func(minDelay time.Duration) {
+		nodes[0].stop(syscall.SIGKILL)
+		time.Sleep(minDelay)
+		f.sleepForOutage()
+		nodes[1].stop([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[f.random.IntN(2)])
+		f.startNodes(nodes[1:])
+	}
+	killAndRestart(0)
 	f.sleepForOutage()
-	nodes[1].stop([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[f.random.IntN(2)])
-	f.startNodes(nodes[1:])
+	f.startNodes(nodes[:1])
+	f.waitUntilHealthy()
+
+	killAndRestart(maxDemotionDelay)
 	ctx, cancel := context.WithTimeout(f.t.Context(), livenessTimeout)
 	defer cancel()
 	if err := f.openClient().View(ctx, func(txn *primakv.Txn) error {

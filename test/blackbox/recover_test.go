@@ -52,7 +52,7 @@ func TestRecover(t *testing.T) {
 	restarted.stop(syscall.SIGKILL)
 	restarted.simulateReboot()
 	restarted.start(c.getEndpoints())
-	c.requireRecoverExitCode(0, "--lost", dead.address)
+	c.requireRecoverExitCode(0, "--lost", dead.address, "--confirm-current", restarted.address)
 	if result := c.run("get", "key", "--timeout", "100s"); result.stdout != "value" {
 		t.Errorf("get returned %+v, expected %q", result, "value")
 	}
@@ -81,7 +81,7 @@ func (f *faultInjector) recoverLaggingNode() (startDeadNode func()) {
 	time.Sleep(time.Second) // No leader may count on the dead node for the removal of the wiped one.
 	wiped.start(f.getEndpoints())
 	lagging.start(f.getEndpoints())
-	f.requireRecoverExitCode(0, "--lost", dead.address, "--accept-data-loss")
+	f.requireRecoverExitCode(0, "--lost", dead.address, "--accept-data-loss", "--confirm-destroyed")
 	return func() {
 		f.sleepForOutage()
 		f.returnRetiredNode(dead)
@@ -105,7 +105,7 @@ func (f *faultInjector) recoverRebootedNode() {
 	rebooted.stop(syscall.SIGKILL)
 	rebooted.simulateReboot()
 	rebooted.start(f.getEndpoints())
-	f.requireRecoverExitCode(0, "--lost", dead.address)
+	f.requireRecoverExitCode(0, "--lost", dead.address, "--confirm-current", rebooted.address)
 	f.sleepForOutage()
 	f.returnRetiredNode(dead)
 }
@@ -179,7 +179,7 @@ func TestRecoverReportsPartialTransactions(t *testing.T) {
 	mayBeBehindHorizon := time.Since(startedAt) >= versionRetention
 	c.startNodes(c.members[:3])
 	c.requireRecoverExitCode(2)
-	output := c.requireRecoverExitCode(0, "--accept-data-loss").stdout
+	output := c.requireRecoverExitCode(0, "--accept-data-loss", "--confirm-destroyed").stdout
 
 	keys, partialCount := c.run("scan", "--prefix", "pair/", "--keys-only", "--timeout", "100s").stdout, 0
 	for index := range txnCount {

@@ -61,10 +61,12 @@ func TestRecoverAfterOverlappingFailures(t *testing.T) {
 	require.Equal(t, exitUnavailable, waitForStatus(t, cli, "`primakv recover --lost "+address+"`").exitCode)
 
 	cli.requireFailure(exitUsage, `no node with address or ID "9"`, "recover", "--lost", "1,9")
-	require.Contains(t, cli.requireSuccess("recover", "--lost", "1", "--dry-run"), "can be recovered")
+	cli.requireFailure(exitUsage, `no node with address or ID "9"`, "recover", "--lost", "1", "--confirm-current", "9")
+	cli.requireFailure(exitUsage, "--confirm-current "+cluster.Endpoints()[1], "recover", "--lost", "1")
+	require.Contains(t, cli.requireSuccess("recover", "--lost", "1", "--confirm-current", "2,3", "--dry-run"), "can be recovered")
 	cli.requireFailure(exitUnavailable, "", "put", "refused", "value", "--timeout", "1s")
 
-	require.Contains(t, cli.requireSuccess("recover", "--lost", address), "no acknowledged write is lost")
+	require.Contains(t, cli.requireSuccess("recover", "--lost", address, "--confirm-current", "2,3"), "no acknowledged write is lost")
 	require.Equal(t, expected, cli.requireSuccess("scan"))
 }
 
@@ -85,7 +87,8 @@ func TestRecoverFromOneDisk(t *testing.T) {
 
 	refusal := cli.requireFailure(exitUsage, "--accept-data-loss", "recover", "--json")
 	require.Len(t, decodeLastLine[map[string]any](t, refusal.stdout)["lossy_shards"], 16)
-	require.Contains(t, cli.requireSuccess("recover", "--accept-data-loss"), "may have lost commits of shards 1, 2")
+	cli.requireFailure(exitUsage, "--confirm-destroyed", "recover", "--accept-data-loss")
+	require.Contains(t, cli.requireSuccess("recover", "--accept-data-loss", "--confirm-destroyed"), "may have lost commits of shards 1, 2")
 	require.Contains(t, cli.requireSuccess("status"), "primakv recover --acknowledge")
 	require.Contains(t, cli.requireSuccess("recover", "--acknowledge"), "reports: 1")
 	waitForStatus(t, cli, "is healthy")

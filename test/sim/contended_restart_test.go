@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/router"
 )
 
 // openLoop starts 200 calls of Update per second, with a timeout of 2 s. Each rewrites 1 to 3 of 16 keys.
@@ -40,7 +42,7 @@ func TestTransactionsOfSeveralContendedKeysKeepUpWithSlowSyncs(t *testing.T) {
 	t.Parallel()
 	s := startContentionCluster(t)
 	s.settings.syncLatency = 20 * time.Millisecond
-	load := &openLoop{client: s.startClientWithShare(neverDelegate)}
+	load := &openLoop{client: s.startClientWithPolicy(router.NeverProxy)}
 	load.startCall()
 	s.scheduler.Advance(9 * time.Second)
 	load.requireNoBacklog(t)
@@ -52,7 +54,7 @@ func TestRollingRestartFailsNoContendedTransaction(t *testing.T) {
 			t.Parallel()
 			s := startContentionCluster(t)
 			s.settings.syncLatency = syncLatency
-			load := &openLoop{client: s.startClientWithShare(neverDelegate)}
+			load := &openLoop{client: s.startClientWithPolicy(router.NeverProxy)}
 			load.startCall()
 			for _, m := range slices.Concat(s.machines, s.machines) {
 				restart := s.restartGracefully(m)

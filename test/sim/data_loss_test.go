@@ -14,6 +14,7 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/txnid"
 	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/history"
 )
@@ -25,7 +26,7 @@ type ledger struct {
 }
 
 type ledgerTxn struct {
-	id       coordinator.TxnID
+	id       txnid.ID
 	keys     []string
 	commitTS keyspace.Timestamp // 0 unless the commit was acknowledged.
 	err      error
@@ -117,7 +118,7 @@ func TestAcceptedDataLossReportsEveryPartialTxn(t *testing.T) {
 			s.loseQuorum()
 
 			require.ErrorAs(t, s.startRecoverCommand(generation.Config{}).wait(), new(*generation.DataLossError))
-			require.NoError(t, s.startRecoverCommand(generation.Config{AcceptsDataLoss: true}).wait())
+			require.NoError(t, s.startRecoverCommand(generation.Config{AcceptsDataLoss: true, AreLostDisksDestroyed: true}).wait())
 			s.scheduler.Advance(time.Second)
 			written.isStopped = true
 			s.scheduler.Advance(3 * time.Second)

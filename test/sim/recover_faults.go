@@ -44,6 +44,7 @@ func (r *recoverCommand) startRun() {
 			config.LostNodes = append(config.LostNodes, m.address)
 		}
 	}
+	config.CurrentNodes = listAddresses(c.router.ClusterMap())
 	endRun := func(result generation.Result, err error) {
 		s.logf("recover --lost %v: %+v, %v", config.LostNodes, result, err)
 		c.kill(true)

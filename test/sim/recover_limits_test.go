@@ -29,7 +29,7 @@ func TestOnlyVoterResumesAfterARestart(t *testing.T) {
 		m.killProcess()
 		m.isLost = true
 	}
-	_, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, s.machines[:2]...)
+	_, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true, AreLostDisksDestroyed: true}, s.machines[:2]...)
 	require.NoError(t, err)
 	require.NoError(t, s.waitUntil(time.Minute, s.commitFinalTxn))
 
@@ -43,9 +43,5 @@ func TestOnlyVoterResumesAfterARestart(t *testing.T) {
 }
 
 func TestRestartBesideADeadNodeResumesInTimeUnderRandomFaults(t *testing.T) {
-	err := Run(8302708, nil).Err
-	if err != nil {
-		require.ErrorContains(t, err, "restarted while")
-	}
-	knownbug.ExpectRace(t, err) // A change of any message alters the seed's schedule.
+	require.NoError(t, Run(8302708, nil).Err)
 }

@@ -41,7 +41,7 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 			require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
 
 			dead, returnDeadNode, lastEarlierTS := s.exceedFaultTolerance()
-			result, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, dead)
+			result, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true, AreLostDisksDestroyed: true}, dead)
 			require.NoError(t, err, s.describeReplicas())
 			require.Greater(t, s.requestTimestamp(), lastEarlierTS)
 

@@ -54,7 +54,10 @@ func (t *Table[A]) copyPrewrite(txn *Txn[A], source *wire.PrewriteRequest) {
 			}
 		}
 	}
-	if txn.Prewrite.CopyFrom(source, indexes...); size == 0 {
+	if txn.buffer = txn.Prewrite.CopyWithBuffer(txn.buffer, source, indexes); t.isLeading || cap(txn.buffer) > maxReusedBufferSize {
+		txn.buffer = nil
+	}
+	if size == 0 {
 		return
 	}
 	for _, index := range indexes {
@@ -108,19 +111,4 @@ func (t *Table[A]) DeleteStoredValues(txn *Txn[A]) {
 	if txn.values != nil && txn.values.isCheckpointed {
 		t.store.DeleteLockValues(txn.Prewrite.StartTs)
 	}
-}
-
-// HasStoredValues reports whether the values of any transaction are only in the store.
-func (t *Table[A]) HasStoredValues() bool { return t.lockValuesCount != t.residentValues.txns.Len() }
-
-// MeasureValues returns the size, in bytes, of the values of transaction startTS that a checkpoint moves to
-// the store, and whether one has done so.
-func (t *Table[A]) MeasureValues(startTS keyspace.Timestamp) (size int, isStored bool) {
-	if t.lockValuesCount == 0 {
-		return 0, false
-	}
-	if txn := t.GetTxn(startTS); txn != nil && txn.values != nil {
-		return txn.values.size, txn.values.element == nil
-	}
-	return 0, false
 }

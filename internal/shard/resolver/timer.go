@@ -20,8 +20,6 @@ type Timer struct {
 	expiresAt   time.Duration
 	nextCheckAt time.Duration // When the primary is next consulted.
 	statusDueAt time.Duration // The latest nextCheckAt that a heartbeat may set.
-	// unansweredSince is 0, or the start of the first query since the primary last answered.
-	unansweredSince time.Duration
 	// The next idle time is due idleInterval after ttlStartedAt.
 	ttlStartedAt, idleInterval time.Duration
 	hasIdleTime                bool // The last idle time in the log is not 0.
@@ -38,11 +36,6 @@ func (t *Timer) IsExpired(now time.Duration) bool { return t.expiresAt <= now }
 
 // IsDue reports whether the caller should call Resolver.StartQuery.
 func (t *Timer) IsDue(now time.Duration) bool { return t.nextCheckAt <= now && !t.isResolving }
-
-// IsPrimaryUnavailable reports whether queries have had no answer for maxStatusInterval.
-func (t *Timer) IsPrimaryUnavailable(now time.Duration) bool {
-	return t.unansweredSince != 0 && now-t.unansweredSince > maxStatusInterval
-}
 
 // Expedite makes the next query due at once.
 func (t *Timer) Expedite() { t.nextCheckAt, t.statusDueAt = 0, 0 }

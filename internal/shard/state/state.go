@@ -23,7 +23,7 @@ import (
 // Config holds the dependencies of a State.
 type Config struct {
 	Group       keyspace.GroupID
-	ShardCount  int
+	ShardCount  int // The initial shards of the cluster.
 	Space       engine.Space
 	StoreBudget *mvcc.Budget
 	LockBudget  *locktable.Budget
@@ -44,6 +44,8 @@ type State[A any] struct {
 	clusterVersion  atomic.Uint32 // wire.ShardState.ClusterVersion.
 	maxRegisteredTS keyspace.Timestamp
 
+	split      *wire.SplitState
+	layout     keyspace.Layout // From split.Splits.
 	skipped    skippedCommands
 	prefetcher prefetcher
 }
@@ -59,6 +61,8 @@ func Open[A any](config Config, now time.Duration) *State[A] {
 		config: config, store: store, leaseEnd: checkpoint.LeaseEnd, watermarks: new(wire.Watermarks), lateAborts: checkpoint.LateAborts,
 		seal: cmp.Or(checkpoint.Seal, new(wire.SealState)), maxRegisteredTS: checkpoint.MaxRegisteredTs,
 	}
+	s.split = cmp.Or(checkpoint.Split, new(wire.SplitState))
+	s.layout = keyspace.NewLayout(config.ShardCount, s.split.Splits...)
 	s.applyClusterVersion(checkpoint.ClusterVersion)
 	s.locks = locktable.Open[A](checkpoint, store, config.LockBudget, config.ShardCount, now)
 	s.applyWatermarks(checkpoint.Watermarks)
@@ -70,6 +74,9 @@ func (s *State[A]) BeginCheckpoint() (write func(engine.Batch), end func()) {
 	checkpoint := &wire.ShardState{
 		LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, Seal: s.seal,
 		ClusterVersion: s.clusterVersion.Load(), MaxRegisteredTs: s.maxRegisteredTS,
+	}
+	if s.split.SizeVT() > 0 {
+		checkpoint.Split = s.split
 	}
 	s.locks.BeginCheckpoint(checkpoint)
 	encoded, err := checkpoint.MarshalVT()
@@ -118,9 +125,4 @@ func (s *State[A]) applyClusterVersion(version clusterversion.Version) {
 		panic(fmt.Errorf("shard %d: %w", s.config.Group, err))
 	}
 	s.clusterVersion.Store(max(s.clusterVersion.Load(), version))
-}
-
-// HoldsKey reports whether key belongs to this shard.
-func (s *State[A]) HoldsKey(key []byte) bool {
-	return keyspace.LocateKey(key, s.config.ShardCount) == s.config.Group
 }
