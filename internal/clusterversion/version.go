@@ -17,10 +17,12 @@ type Version = uint32
 const (
 	// Base is the first version that nodes negotiate. A log, a checkpoint or a cluster map that names no version has it.
 	Base Version = 4
+	// Version5 is the first version whose formats the binaries of Base cannot read.
+	Version5 Version = 5
 	// Oldest is the lowest version at which this binary can run.
 	Oldest = Base
 	// Latest is the highest such version.
-	Latest = 4 + testVersionCount
+	Latest = Version5 + testVersionCount
 )
 
 // Range is a closed interval of versions.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/placement"
@@ -239,7 +241,9 @@ func (c *cluster) prepareNodes(clusterID string, first, last, shardCount int) {
 	for number := first; number <= last; number++ {
 		nodes = append(nodes, &wire.Node{Address: getAddress(number)})
 	}
-	body := &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: placement.CreateMap(clusterID, nodes, shardCount)}}
+	clusterMap := placement.CreateMap(clusterID, nodes, shardCount)
+	clusterMap.ClusterVersion = cmp.Or(c.config.Upgrade.Versions, clusterversion.Supported).Latest
+	body := &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}
 	for number := first; number <= last; number++ {
 		require.Nil(c.t, c.callNode(number, newAdminRequest(&wire.AdminRequest{Body: body})).Error)
 	}

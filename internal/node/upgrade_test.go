@@ -30,8 +30,12 @@ func (c *cluster) upgradeNodes(numbers ...int) {
 	}
 }
 
+func startOldCluster(t *testing.T) *cluster {
+	return startCluster(t, 3, 2, Config{Upgrade: UpgradeConfig{Versions: clusterversion.Range{Oldest: oldVersion, Latest: oldVersion}}})
+}
+
 func startUpgradedCluster(t *testing.T) *cluster {
-	c := startCluster(t, 3, 2, Config{})
+	c := startOldCluster(t)
 	c.upgradeNodes(1, 2, 3)
 	return c
 }
@@ -64,7 +68,7 @@ func (c *cluster) waitUntilFinalized() {
 func (c *cluster) findMetadataFollower() int { return int(c.getStatus().Metadata.LeaderNodeId)%3 + 1 }
 
 func TestFinalizationNeedsEveryNode(t *testing.T) {
-	c := startCluster(t, 3, 2, Config{})
+	c := startOldCluster(t)
 	require.Empty(t, c.getStatus().Upgrade.NextStep)
 	c.upgradeNodes(1, 2)
 	require.Contains(t, c.getStatus().Upgrade.NextStep, "restart host0003:7400 with a release that supports versions 4 to 5")

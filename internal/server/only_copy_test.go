@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/wal"
 )
@@ -125,6 +126,6 @@ func TestDamagedFormatFileIsRewritten(t *testing.T) {
 		restartNode(t, config)
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.Equal(t, fmt.Sprintf(formatTemplate, formatVersion), string(content))
+		require.Equal(t, fmt.Sprintf(formatTemplate, clusterversion.Latest), string(content))
 	}
 }

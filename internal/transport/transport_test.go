@@ -108,7 +108,7 @@ func TestInvalidHandshakesAreRefused(t *testing.T) {
 		expectedReason string
 	}{
 		{"Origin", "https://other.example", http.StatusForbidden, "web pages"},
-		{"Upgrade", "primakv/1", http.StatusUpgradeRequired, `protocol is "primakv/1", expected "primakv/4"`},
+		{"Upgrade", "primakv/1", http.StatusUpgradeRequired, `protocol is "primakv/1", expected "primakv/5, primakv/4"`},
 		{clusterIDHeader, "west", http.StatusConflict, "east and west are different clusters"},
 	} {
 		request, recorder := httptest.NewRequest(http.MethodGet, Path, nil), httptest.NewRecorder()

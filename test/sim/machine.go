@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
@@ -150,6 +151,7 @@ func (s *simulation) createCluster() error {
 	}
 	s.operator = s.startClient()
 	clusterMap := placement.CreateMap("simulated", nodes, s.settings.shardCount)
+	clusterMap.ClusterVersion = clusterversion.Latest
 	for _, request := range []*wire.AdminRequest{
 		{Body: &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}},
 		{Body: &wire.AdminRequest_ActivateCluster{ActivateCluster: &wire.ActivateClusterRequest{ClusterId: clusterMap.ClusterId}}},
