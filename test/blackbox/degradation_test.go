@@ -1,7 +1,6 @@
 package blackbox
 
 import (
-	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/primakv/primakv"
 )
 
 // TestDegradationHistory is TestHistory with faults that need no operator although they are no clean
@@ -28,7 +25,8 @@ func (f *faultInjector) listDegradations() []fault {
 		{"slow one node", f.slowNode},
 		{"block a link of the oracle's leader", f.blockOracleLink},
 		{"isolate one node", f.isolateNode},
-		{"restart a node while another is dead", f.restartBesideDeadNode},
+		{"restart a node right after another's death", f.restartBeforeDemotion},
+		{"restart a node after a dead one's demotion", f.restartAfterDemotion},
 		{"revert a disk to a copy from the same process", f.revertDiskWithinProcess},
 		{"damage the tables of one node", f.damageTables},
 	}
@@ -56,24 +54,6 @@ func (f *faultInjector) blockOracleLink() {
 func (f *faultInjector) isolateNode() {
 	defer f.network.isolateNodes(f.chooseNodes(1), f.members)()
 	f.sleepForOutage()
-}
-
-// restartBesideDeadNode requires every shard to serve before the dead node returns.
-func (f *faultInjector) restartBesideDeadNode() {
-	nodes := f.chooseNodes(2)
-	nodes[0].stop(syscall.SIGKILL)
-	f.sleepForOutage()
-	nodes[1].stop([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[f.random.IntN(2)])
-	f.startNodes(nodes[1:])
-	ctx, cancel := context.WithTimeout(f.t.Context(), livenessTimeout)
-	defer cancel()
-	if err := f.openClient().View(ctx, func(txn *primakv.Txn) error {
-		return executeOperation(ctx, txn, &operation{Kind: scanKind, Key: "r/"})
-	}); err != nil {
-		f.t.Errorf("scan while %s is dead and %s has restarted: %v\n%s", nodes[0].address, nodes[1].address, err, f.run("status", "--all").stdout)
-	}
-	f.sleepForOutage()
-	f.startNodes(nodes[:1])
 }
 
 // revertDiskWithinProcess restores a snapshot of a running node's disk, and keeps its runtime directory.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/primakv/primakv/test/slowtest"
 )
 
 // faultInjector applies one fault at a time to a healthy cluster, and then undoes it.
@@ -34,11 +36,12 @@ func (f *faultInjector) listNodeFaults() []fault {
 	}
 }
 
-// injectFaults applies all faults in random order, repeatedly, until duration has passed.
+// injectFaults applies all faults in random order, repeatedly, until duration has passed. With the slow tests, it
+// applies each at least once, so that the machine's speed does not decide which faults run.
 func (f *faultInjector) injectFaults(faults []fault, duration time.Duration) {
-	for start := time.Now(); ; {
+	for start, isFirstPass := time.Now(), true; ; isFirstPass = false {
 		for _, index := range f.random.Perm(len(faults)) {
-			if time.Since(start) > duration {
+			if time.Since(start) > duration && (!isFirstPass || !slowtest.IsEnabled()) {
 				return
 			}
 			f.t.Logf("%s: %s", time.Now().Format("15:04:05.000"), faults[index].name)

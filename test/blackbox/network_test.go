@@ -1,18 +1,18 @@
 package blackbox
 
 import (
-	"encoding/binary"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/vishvananda/netlink"
 )
 
 // network has a TCP proxy at each node's advertised address, and can partition the nodes. A process
@@ -20,7 +20,6 @@ import (
 type network struct {
 	t         *testing.T
 	partition atomic.Pointer[partition]
-	sockets   socketTable
 }
 
 func newNetwork(t *testing.T) *network {
@@ -78,8 +77,7 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 		return
 	}
 	defer outbound.Close()
-	openTime := time.Now()
-	findSocket := sync.OnceValue(func() string { return n.sockets.findDialerSocket(inbound, openTime) })
+	findSocket := sync.OnceValue(func() string { return findDialerSocket(inbound) })
 	done := make(chan struct{}, 2)
 	forward := func(destination, source net.Conn) {
 		defer func() { done <- struct{}{} }()
@@ -101,8 +99,7 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 	<-done
 }
 
-// separates reports whether the result of findSocket belongs to a node on the other side than target. That call
-// can take seconds on a machine with many sockets, so it is omitted if no process is on the other side.
+// separates reports whether the result of findSocket belongs to a node on the other side than target.
 func (p *partition) separates(findSocket func() string, target *node) bool {
 	for pid, side := range p.sideByPID {
 		if targetSide, isMember := p.sideByNode[target]; !isMember || side == targetSide {
@@ -119,38 +116,11 @@ func (p *partition) separates(findSocket func() string, target *node) bool {
 	return false
 }
 
-// socketTable is a copy of /proc/net/tcp that all connections share. A read lists every socket of the
-// machine, so one read per connection would occupy the CPUs for seconds.
-type socketTable struct {
-	mutex    sync.Mutex
-	content  string
-	readTime time.Time // The start of the read of content.
-}
-
-// findDialerSocket returns the link target, in /proc/PID/fd, of the other end of connection, which
-// was open at openTime. It returns "" if that end is closed.
-func (s *socketTable) findDialerSocket(connection net.Conn, openTime time.Time) string {
-	formatAddress := func(address net.Addr) string {
-		tcp := address.(*net.TCPAddr)
-		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(tcp.IP.To4()), tcp.Port)
+// findDialerSocket returns the link target, in /proc/PID/fd, of the other end of connection, or "" if that end is closed.
+func findDialerSocket(connection net.Conn) string {
+	socket, err := netlink.SocketGet(connection.RemoteAddr(), connection.LocalAddr())
+	if err != nil {
+		return "" // TestOracleFaultHistory fails if no partition takes effect.
 	}
-	_, rest, isFound := strings.Cut(s.readAfter(openTime), formatAddress(connection.RemoteAddr())+" "+formatAddress(connection.LocalAddr()))
-	if !isFound {
-		return ""
-	}
-	const inodeIndex = 6 // Among the fields after the addresses.
-	line, _, _ := strings.Cut(rest, "\n")
-	return "socket:[" + strings.Fields(line)[inodeIndex] + "]"
-}
-
-// readAfter returns the result of a read that started after earliest.
-func (s *socketTable) readAfter(earliest time.Time) string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.readTime.After(earliest) {
-		s.readTime = time.Now()
-		content, _ := os.ReadFile("/proc/net/tcp") // TestOracleFaultHistory fails if no partition takes effect.
-		s.content = string(content)
-	}
-	return s.content
+	return fmt.Sprintf("socket:[%d]", socket.INode)
 }

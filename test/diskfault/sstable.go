@@ -55,11 +55,7 @@ func CorruptLargestSSTableAt(directory string, space uint32, fraction float64) (
 		if len(table) <= len(largest) {
 			continue
 		}
-		firstKey, err := readFirstKey(table)
-		if err != nil {
-			return "", fmt.Errorf("read %s: %w", path, err)
-		}
-		if bytes.HasPrefix(firstKey, binary.BigEndian.AppendUint32(nil, space)) {
+		if startsWithPrefix(table, binary.BigEndian.AppendUint32(nil, space)) {
 			damagedPath, largest = path, table
 		}
 	}
@@ -84,7 +80,7 @@ func HasSSTable(directory string, space uint32, keyPrefix byte) bool {
 		if err != nil {
 			continue
 		}
-		if firstKey, err := readFirstKey(table); err == nil && bytes.HasPrefix(firstKey, encodeStoredPrefix(space, keyPrefix)) {
+		if startsWithPrefix(table, encodeStoredPrefix(space, keyPrefix)) {
 			return true
 		}
 	}
@@ -99,11 +95,7 @@ func CorruptSSTableFooters(directory string, space uint32, keyPrefix byte) error
 		if err != nil {
 			return err
 		}
-		firstKey, err := readFirstKey(table)
-		if err != nil {
-			return fmt.Errorf("read %s: %w", path, err)
-		}
-		if bytes.HasPrefix(firstKey, storedPrefix) {
+		if startsWithPrefix(table, storedPrefix) {
 			clear(table[max(len(table)-sectorSize, 0):])
 			if err := os.WriteFile(path, table, 0o600); err != nil {
 				return err
@@ -115,6 +107,13 @@ func CorruptSSTableFooters(directory string, space uint32, keyPrefix byte) error
 		return fmt.Errorf("%s has no table of space %d with the key prefix %q", directory, space, keyPrefix)
 	}
 	return nil
+}
+
+// startsWithPrefix reports whether the lowest stored key of table has prefix. It is false for an unreadable table, such as
+// the unfinished output of a killed node.
+func startsWithPrefix(table, prefix []byte) bool {
+	firstKey, err := readFirstKey(table)
+	return err == nil && bytes.HasPrefix(firstKey, prefix)
 }
 
 // readFirstKey returns the lowest stored key of a table, or nil if it has only range deletions.

@@ -5,7 +5,9 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -20,15 +22,10 @@ func TestScanThatPassesDeletedKeysOutlastsItsTimeout(t *testing.T) {
 	const bytesPerSecond, commitCount, keysPerCommit = 32_000, 40, 4096
 	slowtest.Require(t)
 	t.Parallel()
-	proxyAddress, address := findFreeAddress(t), findFreeAddress(t)
-	startProxy := func(limit rate.Limit) net.Listener {
-		proxy, err := net.Listen("tcp", proxyAddress)
-		require.NoError(t, err)
-		t.Cleanup(func() { proxy.Close() })
-		go partition.ServeSlowLink(proxy, address, limit)
-		return proxy
-	}
-	fastProxy := startProxy(rate.Inf)
+	proxy, address := listenOnFreePort(t).(*net.TCPListener), findFreeAddress(t)
+	proxyAddress := proxy.Addr().String()
+	var fastLink sync.WaitGroup
+	fastLink.Go(func() { partition.ServeSlowLink(proxy, address, rate.Inf) })
 	cli := newCLI(t).withEndpoints(proxyAddress)
 	cli.start("server", "--data-dir", t.TempDir(), "--listen", address, "--advertise", proxyAddress)
 	cli.requireSuccess("init", "--nodes", "1", "--shards", "1")
@@ -52,7 +49,10 @@ func TestScanThatPassesDeletedKeysOutlastsItsTimeout(t *testing.T) {
 		}
 	}
 
-	require.NoError(t, fastProxy.Close()) // Its connections stay open.
-	startProxy(bytesPerSecond)
+	// A deadline ends the accept loop, and keeps its connections. A closed port may not be free while a forked child holds it.
+	require.NoError(t, proxy.SetDeadline(time.Now()))
+	fastLink.Wait()
+	require.NoError(t, proxy.SetDeadline(time.Time{}))
+	go partition.ServeSlowLink(proxy, address, bytesPerSecond)
 	require.Contains(t, cli.requireSuccess("scan", "--end", strings.Repeat("z", 8000), "--timeout", "5s"), "last\tvalue")
 }
