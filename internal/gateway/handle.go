@@ -3,7 +3,6 @@ package gateway
 import (
 	"encoding/base64"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -104,16 +103,35 @@ func (s attemptState) encode() string {
 
 func decodeAttemptState(fieldName, text string) (attemptState, error) {
 	var decoded wire.AttemptState
-	isEmpty := func(span *wire.Span) bool { return span.Range == nil && len(span.Key) == 0 }
 	// A txn field has a few bytes more than its token.
 	token, err := base64.RawURLEncoding.Strict().DecodeString(text[:min(len(text), 2*maxRetryTokenSize)])
-	if payload, ok := attemptFormat.decode(token); err != nil || !ok || decoded.UnmarshalVT(payload) != nil ||
-		decoded.Attempt > maxAttemptCount || len(decoded.Spans) > rpc.MaxSpanCount || slices.ContainsFunc(decoded.Spans, isEmpty) {
-		return attemptState{}, newArgumentError("%s is damaged or not one that the gateway returned", fieldName)
+	if payload, ok := attemptFormat.decode(token); err != nil || !ok || decoded.UnmarshalVT(payload) != nil || !isValidAttemptState(&decoded) {
+		return attemptState{}, newDamagedStateError(fieldName)
 	}
 	retry := coordinator.RetryState{
 		Attempt: int(decoded.Attempt), Priority: decoded.Priority, Spans: decoded.Spans,
 		Duration: min(time.Duration(decoded.DurationMs)*time.Millisecond, maxAttemptDuration),
 	}
 	return attemptState{retry: retry, isWriteOnly: decoded.IsWriteOnly, startedAtMs: decoded.StartedAtMs}, nil
+}
+
+// isValidAttemptState reports whether state is that of a next_txn or of a rerun. Anyone can compute the checksum.
+func isValidAttemptState(state *wire.AttemptState) bool {
+	if state.IsWriteOnly {
+		return state.Attempt == 0 && len(state.Spans) == 0
+	}
+	return state.Attempt >= 1 && state.Attempt <= maxAttemptCount && (len(state.Spans) == 0 || state.Priority != 0 && rpc.CheckSpans(state.Spans) == nil)
+}
+
+// decodeRetryToken refuses the state of a next_txn, with which Begin would need no permit.
+func decodeRetryToken(text string) (attemptState, error) {
+	state, err := decodeAttemptState("retry_token", text)
+	if state.isWriteOnly {
+		return attemptState{}, newDamagedStateError("retry_token")
+	}
+	return state, err
+}
+
+func newDamagedStateError(fieldName string) error {
+	return newArgumentError("%s is damaged or not one that the gateway returned", fieldName)
 }

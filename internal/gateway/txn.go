@@ -19,7 +19,7 @@ func (s service) Begin(ctx context.Context, request *api.BeginRequest) (*api.Beg
 	primary, err := selectBytes("primary", request.Primary, request.PrimaryBytes)
 	var state attemptState
 	if err == nil && request.RetryToken != "" {
-		state, err = decodeAttemptState("retry_token", request.RetryToken)
+		state, err = decodeRetryToken(request.RetryToken)
 	} else if err == nil && request.WaitForTurn {
 		state.retry, err = s.createQueuedState(ctx, primary)
 	}

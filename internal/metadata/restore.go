@@ -11,6 +11,9 @@ import (
 // start timestamps with those of the source, whose older IDs name no cluster.
 const minRestoreSkip = 1 << 44
 
+// maxRunIDSize bounds wire.RestoreState.RunId, which every checkpoint of the group stores.
+const maxRunIDSize = 256
+
 // restoreUpdates is the unreplicated part of the restore state during one term.
 type restoreUpdates struct {
 	proposedVersion uint64     // 0 until the term's first proposal.
@@ -22,6 +25,10 @@ type restoreUpdates struct {
 // handleSetRestoreState stores state if it is the successor of the latest one. It replies with the state
 // that is then committed, as a confirmed leader, so a call is also a linearizable read.
 func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) {
+	if size := len(state.GetRunId()); size > maxRunIDSize {
+		call.Fail(rpc.Errorf(wire.ErrorCode_TOO_LARGE, "run_id has %d bytes, the limit is %d", size, maxRunIDSize))
+		return
+	}
 	if !l.isRestoreChecked() {
 		call.Fail(newRestoreCheckError())
 		return

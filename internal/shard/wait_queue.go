@@ -24,13 +24,10 @@ type waitQueue struct {
 }
 
 func (s *Shard) checkSpans(spans []*wire.Span) *wire.Error {
-	if len(spans) == 0 || len(spans) > rpc.MaxSpanCount {
-		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "spans has %d elements, expected 1 to %d", len(spans), rpc.MaxSpanCount)
+	if err := rpc.CheckSpans(spans); err != nil {
+		return err
 	}
 	for _, span := range spans {
-		if size := max(len(span.Key), len(span.Range.GetStart()), len(span.Range.GetEnd())); size > keyspace.MaxKeySize+1 {
-			return rpc.Errorf(wire.ErrorCode_TOO_LARGE, "span bound has %d bytes, the limit is %d", size, keyspace.MaxKeySize+1)
-		}
 		if span.Range == nil {
 			if err := s.checkKeys(span.Key); err != nil {
 				return err

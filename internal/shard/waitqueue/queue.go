@@ -31,7 +31,7 @@ const (
 	maxRangeCount = 256
 )
 
-// ModeCount is the number of values of wire.SpanMode. The caller refuses any other.
+// ModeCount is the number of values of wire.SpanMode. rpc.CheckSpans refuses any other.
 const ModeCount = wire.SpanMode_SPAN_MODE_PERMIT + 1
 
 // The reasons for which Add refuses an entry.
