@@ -2124,7 +2124,9 @@ type NodeReport struct {
 	Version    *NodeVersion `protobuf:"bytes,90,opt,name=version,proto3" json:"version,omitempty"`
 	Generation uint64       `protobuf:"varint,50,opt,name=generation,proto3" json:"generation,omitempty"`
 	// See FreezeRequest.
-	IsFrozen      bool `protobuf:"varint,51,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	IsFrozen bool `protobuf:"varint,51,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	// A recovery has continued the cluster without this data directory. It implies is_frozen.
+	IsRetired     bool `protobuf:"varint,52,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2232,6 +2234,13 @@ func (x *NodeReport) GetGeneration() uint64 {
 func (x *NodeReport) GetIsFrozen() bool {
 	if x != nil {
 		return x.IsFrozen
+	}
+	return false
+}
+
+func (x *NodeReport) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
 	}
 	return false
 }
@@ -4249,7 +4258,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"clusterMap\x12;\n" +
 	"\bpromises\x182 \x03(\v2\x1f.primakv.wire.GenerationPromiseR\bpromises\"/\n" +
 	"\x14GetNodeReportRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x9d\x03\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xbc\x03\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
@@ -4266,7 +4275,9 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x182 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
-	"\tis_frozen\x183 \x01(\bR\bisFrozen\"u\n" +
+	"\tis_frozen\x183 \x01(\bR\bisFrozen\x12\x1d\n" +
+	"\n" +
+	"is_retired\x184 \x01(\bR\tisRetired\"u\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
 	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xf5\x05\n" +

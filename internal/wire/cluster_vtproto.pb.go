@@ -711,6 +711,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Version = m.Version.CloneVT()
 	r.Generation = m.Generation
 	r.IsFrozen = m.IsFrozen
+	r.IsRetired = m.IsRetired
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -3164,6 +3165,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.IsRetired {
+		i--
+		if m.IsRetired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsFrozen {
 		i--
@@ -5823,6 +5836,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.IsFrozen {
+		n += 3
+	}
+	if m.IsRetired {
 		n += 3
 	}
 	if m.Version != nil {
@@ -10728,6 +10744,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFrozen = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetired = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -19399,6 +19435,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFrozen = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetired = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -146,7 +146,9 @@ type ReplicaLog struct {
 	// The disk is known to lack entries that the replica has acknowledged.
 	HasLostState bool `protobuf:"varint,8,opt,name=has_lost_state,json=hasLostState,proto3" json:"has_lost_state,omitempty"`
 	// A position that every member has acknowledged. The log of a member that ends before it is a stale copy.
-	Replicated    *LogPosition `protobuf:"bytes,9,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	Replicated *LogPosition `protobuf:"bytes,9,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	// The approximate size of a snapshot of the replica.
+	SnapshotBytes int64 `protobuf:"varint,10,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *ReplicaLog) GetReplicated() *LogPosition {
 		return x.Replicated
 	}
 	return nil
+}
+
+func (x *ReplicaLog) GetSnapshotBytes() int64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
 }
 
 type LogPosition struct {
@@ -467,6 +476,8 @@ type RecoveryUpdate struct {
 	//	*RecoveryUpdate_AddLoss
 	//	*RecoveryUpdate_Finish
 	//	*RecoveryUpdate_Acknowledge
+	//	*RecoveryUpdate_AddLossyShards
+	//	*RecoveryUpdate_SkipShards
 	Change        isRecoveryUpdate_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -543,6 +554,24 @@ func (x *RecoveryUpdate) GetAcknowledge() bool {
 	return false
 }
 
+func (x *RecoveryUpdate) GetAddLossyShards() *ShardList {
+	if x != nil {
+		if x, ok := x.Change.(*RecoveryUpdate_AddLossyShards); ok {
+			return x.AddLossyShards
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryUpdate) GetSkipShards() *ShardList {
+	if x != nil {
+		if x, ok := x.Change.(*RecoveryUpdate_SkipShards); ok {
+			return x.SkipShards
+		}
+	}
+	return nil
+}
+
 type isRecoveryUpdate_Change interface {
 	isRecoveryUpdate_Change()
 }
@@ -561,11 +590,69 @@ type RecoveryUpdate_Acknowledge struct {
 	Acknowledge bool `protobuf:"varint,4,opt,name=acknowledge,proto3,oneof"`
 }
 
+type RecoveryUpdate_AddLossyShards struct {
+	// Extends PendingRecovery.lossy_shards.
+	AddLossyShards *ShardList `protobuf:"bytes,5,opt,name=add_lossy_shards,json=addLossyShards,proto3,oneof"`
+}
+
+type RecoveryUpdate_SkipShards struct {
+	// Completes the check for an unfinished restore without these shards, which stay closed in generation.
+	SkipShards *ShardList `protobuf:"bytes,6,opt,name=skip_shards,json=skipShards,proto3,oneof"`
+}
+
 func (*RecoveryUpdate_AddLoss) isRecoveryUpdate_Change() {}
 
 func (*RecoveryUpdate_Finish) isRecoveryUpdate_Change() {}
 
 func (*RecoveryUpdate_Acknowledge) isRecoveryUpdate_Change() {}
+
+func (*RecoveryUpdate_AddLossyShards) isRecoveryUpdate_Change() {}
+
+func (*RecoveryUpdate_SkipShards) isRecoveryUpdate_Change() {}
+
+type ShardList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardList) Reset() {
+	*x = ShardList{}
+	mi := &file_wire_generation_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardList) ProtoMessage() {}
+
+func (x *ShardList) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_generation_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
+func (*ShardList) Descriptor() ([]byte, []int) {
+	return file_wire_generation_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ShardList) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
 
 // LossReport describes the data that one recovery has lost, or may have.
 type LossReport struct {
@@ -584,7 +671,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_wire_generation_proto_msgTypes[8]
+	mi := &file_wire_generation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +683,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[8]
+	mi := &file_wire_generation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +696,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{8}
+	return file_wire_generation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LossReport) GetGeneration() uint64 {
@@ -667,7 +754,7 @@ type ShardLoss struct {
 
 func (x *ShardLoss) Reset() {
 	*x = ShardLoss{}
-	mi := &file_wire_generation_proto_msgTypes[9]
+	mi := &file_wire_generation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +766,7 @@ func (x *ShardLoss) String() string {
 func (*ShardLoss) ProtoMessage() {}
 
 func (x *ShardLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[9]
+	mi := &file_wire_generation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +779,7 @@ func (x *ShardLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoss.ProtoReflect.Descriptor instead.
 func (*ShardLoss) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{9}
+	return file_wire_generation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardLoss) GetShard() uint32 {
@@ -725,7 +812,7 @@ type LossReports struct {
 
 func (x *LossReports) Reset() {
 	*x = LossReports{}
-	mi := &file_wire_generation_proto_msgTypes[10]
+	mi := &file_wire_generation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +824,7 @@ func (x *LossReports) String() string {
 func (*LossReports) ProtoMessage() {}
 
 func (x *LossReports) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[10]
+	mi := &file_wire_generation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +837,7 @@ func (x *LossReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReports.ProtoReflect.Descriptor instead.
 func (*LossReports) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{10}
+	return file_wire_generation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LossReports) GetReports() []*LossReport {
@@ -773,7 +860,7 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\rFreezeRequest\x129\n" +
 	"\apromise\x18\x01 \x01(\v2\x1f.primakv.wire.GenerationPromiseR\apromise\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\x06R\tprocessId\"\x97\x03\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\"\xbe\x03\n" +
 	"\n" +
 	"ReplicaLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -789,7 +876,9 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x0ehas_lost_state\x18\b \x01(\bR\fhasLostState\x129\n" +
 	"\n" +
 	"replicated\x18\t \x01(\v2\x19.primakv.wire.LogPositionR\n" +
-	"replicated\"7\n" +
+	"replicated\x12%\n" +
+	"\x0esnapshot_bytes\x18\n" +
+	" \x01(\x03R\rsnapshotBytes\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"+\n" +
@@ -802,15 +891,20 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x19\n" +
 	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\"4\n" +
 	"\x0fPendingRecovery\x12!\n" +
-	"\flossy_shards\x18\x01 \x03(\rR\vlossyShards\"\xaf\x01\n" +
+	"\flossy_shards\x18\x01 \x03(\rR\vlossyShards\"\xb0\x02\n" +
 	"\x0eRecoveryUpdate\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x125\n" +
 	"\badd_loss\x18\x02 \x01(\v2\x18.primakv.wire.LossReportH\x00R\aaddLoss\x12\x18\n" +
 	"\x06finish\x18\x03 \x01(\bH\x00R\x06finish\x12\"\n" +
-	"\vacknowledge\x18\x04 \x01(\bH\x00R\vacknowledgeB\b\n" +
-	"\x06change\"\x84\x02\n" +
+	"\vacknowledge\x18\x04 \x01(\bH\x00R\vacknowledge\x12C\n" +
+	"\x10add_lossy_shards\x18\x05 \x01(\v2\x17.primakv.wire.ShardListH\x00R\x0eaddLossyShards\x12:\n" +
+	"\vskip_shards\x18\x06 \x01(\v2\x17.primakv.wire.ShardListH\x00R\n" +
+	"skipShardsB\b\n" +
+	"\x06change\"#\n" +
+	"\tShardList\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x84\x02\n" +
 	"\n" +
 	"LossReport\x12\x1e\n" +
 	"\n" +
@@ -840,7 +934,7 @@ func file_wire_generation_proto_rawDescGZIP() []byte {
 	return file_wire_generation_proto_rawDescData
 }
 
-var file_wire_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_generation_proto_goTypes = []any{
 	(*GenerationPromise)(nil), // 0: primakv.wire.GenerationPromise
 	(*FreezeRequest)(nil),     // 1: primakv.wire.FreezeRequest
@@ -850,10 +944,11 @@ var file_wire_generation_proto_goTypes = []any{
 	(*GroupRestart)(nil),      // 5: primakv.wire.GroupRestart
 	(*PendingRecovery)(nil),   // 6: primakv.wire.PendingRecovery
 	(*RecoveryUpdate)(nil),    // 7: primakv.wire.RecoveryUpdate
-	(*LossReport)(nil),        // 8: primakv.wire.LossReport
-	(*ShardLoss)(nil),         // 9: primakv.wire.ShardLoss
-	(*LossReports)(nil),       // 10: primakv.wire.LossReports
-	(*PartialTxn)(nil),        // 11: primakv.wire.PartialTxn
+	(*ShardList)(nil),         // 8: primakv.wire.ShardList
+	(*LossReport)(nil),        // 9: primakv.wire.LossReport
+	(*ShardLoss)(nil),         // 10: primakv.wire.ShardLoss
+	(*LossReports)(nil),       // 11: primakv.wire.LossReports
+	(*PartialTxn)(nil),        // 12: primakv.wire.PartialTxn
 }
 var file_wire_generation_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.FreezeRequest.promise:type_name -> primakv.wire.GenerationPromise
@@ -862,15 +957,17 @@ var file_wire_generation_proto_depIdxs = []int32{
 	3,  // 3: primakv.wire.ReplicaLog.last:type_name -> primakv.wire.LogPosition
 	4,  // 4: primakv.wire.ReplicaLog.voter_sets:type_name -> primakv.wire.VoterSet
 	3,  // 5: primakv.wire.ReplicaLog.replicated:type_name -> primakv.wire.LogPosition
-	8,  // 6: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
-	9,  // 7: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
-	11, // 8: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
-	8,  // 9: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
+	8,  // 7: primakv.wire.RecoveryUpdate.add_lossy_shards:type_name -> primakv.wire.ShardList
+	8,  // 8: primakv.wire.RecoveryUpdate.skip_shards:type_name -> primakv.wire.ShardList
+	10, // 9: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
+	12, // 10: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
+	9,  // 11: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_generation_proto_init() }
@@ -883,6 +980,8 @@ func file_wire_generation_proto_init() {
 		(*RecoveryUpdate_AddLoss)(nil),
 		(*RecoveryUpdate_Finish)(nil),
 		(*RecoveryUpdate_Acknowledge)(nil),
+		(*RecoveryUpdate_AddLossyShards)(nil),
+		(*RecoveryUpdate_SkipShards)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -890,7 +989,7 @@ func file_wire_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_generation_proto_rawDesc), len(file_wire_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
