@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 func (r *replica) campaign() {
 	r.resetElectionTimer()
-	r.timer.mayWithdraw, r.timer.hasWithdrawn = false, false
+	r.timer.mayWithdraw, r.timer.hasWithdrawn = !r.isWithdrawn(), false
 	isDeferred := r.worker.config.IsCampaignDeferred != nil && r.worker.config.IsCampaignDeferred(r.group)
 	if r.isVoter(r.id) && !isDeferred && !r.worker.isShuttingDown && !r.worker.isFrozen && r.hasReachedGeneration() && !r.isInstallingSnapshot() {
 		r.recovery.BeginCampaign()
@@ -53,6 +54,25 @@ func (r *replica) campaignSoon() {
 			r.campaign()
 		}
 	})
+}
+
+func (r *replica) isPreCandidate() bool {
+	return r.raft.BasicStatus().RaftState == raft.StatePreCandidate
+}
+
+func (r *replica) isWithdrawn() bool { return r.timer.hasWithdrawn && r.isPreCandidate() }
+
+// awaitsPreVote reports whether a pre-vote may still be won, by this replica or by the one for which it has withdrawn.
+func (r *replica) awaitsPreVote() bool {
+	return r.isWithdrawn() || r.isPreCandidate() && r.timer.elapsedTicks < r.countElectionStepTicks()
+}
+
+// hasPrecedence reports whether the replica id continues its campaign if that coincides with this replica's. The order is
+// that of the cluster map, and not getLeaderRank, because two nodes may judge each other's condition differently.
+func (r *replica) hasPrecedence(id uint64) bool {
+	desired := r.getDesiredNodes()
+	index, ownIndex := slices.Index(desired, keyspace.GetNodeID(id)), slices.Index(desired, keyspace.GetNodeID(r.id))
+	return cmp.Or(cmp.Compare(uint(index), uint(ownIndex)), cmp.Compare(id, r.id)) < 0 // As a uint, the index -1 is last.
 }
 
 // getCampaign reports false unless the replica is a candidate.
@@ -127,8 +147,11 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	case r.leaderID != 0:
 		r.timer.deferredPreVote = request.CloneVT()
 	case isCandidateBehind:
-		r.campaignSoon()
-	case r.timer.mayWithdraw && request.From < r.id:
+		// The sender may repeat its request more often than a campaign takes. One that is no voter never learns of that campaign.
+		if r.isVoter(request.From) && !r.awaitsPreVote() {
+			r.campaignSoon()
+		}
+	case r.timer.mayWithdraw && r.hasPrecedence(request.From):
 		r.timer.hasWithdrawn = true
 	}
 	r.stepVoteRequest(request)

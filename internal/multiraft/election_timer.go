@@ -29,9 +29,8 @@ type electionTimer struct {
 	isCampaignScheduled bool
 	// deferredPreVote is the latest request that Raft has ignored since the restart, because it knew a leader, or nil.
 	deferredPreVote *wire.RaftMessage
-	// A campaign after rankedTicks has no random delay, and may coincide with another. The candidate with the higher ID
-	// then withdraws, which avoids a split vote. Later campaigns do so only at a round trip that is comparable to the
-	// random delay, and not twice in a row, because the other may be unable to win.
+	// Two campaigns that start within half a round trip would both win their pre-votes, and split the vote. The candidate
+	// without precedence therefore withdraws, but not twice in a row, because the other may be unable to win.
 	mayWithdraw, hasWithdrawn bool
 	overdue                   overdueElection
 }
@@ -61,10 +60,8 @@ func (r *replica) tickElectionTimer() {
 	timer.elapsedTicks++
 	r.expireLeader()
 	if timer.elapsedTicks >= cmp.Or(timer.rankedTicks, r.getCampaignTimeoutTicks()) || timer.isStarting && timer.elapsedTicks >= startupElectionTicks {
-		if isRanked := timer.rankedTicks != 0; !r.extendElection() {
-			isCollisionLikely := !timer.hasWithdrawn && r.countElectionStepTicks() > r.worker.host.electionTicks
+		if !r.extendElection() {
 			r.campaign()
-			timer.mayWithdraw = isRanked || isCollisionLikely
 		}
 		r.checkRemoval()
 	}
