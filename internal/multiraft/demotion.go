@@ -17,19 +17,25 @@ import (
 const (
 	// demotionElectionTimeouts is the silence after which a voter is demoted. It exceeds an ordinary restart.
 	demotionElectionTimeouts = 4
-	// Each demotion doubles that silence, up to maxDemotionBackoffs times, until the voter has been stable for the longest of them.
-	maxDemotionBackoffs = 2
+	// repeatedDemotionElectionTimeouts replaces it after a demotion, so that recurring stalls of about that length do not change
+	// the configuration each time. The demotion must still end within the 6 s after which another node may restart.
+	repeatedDemotionElectionTimeouts = 6
+	// demotionMemoryElectionTimeouts is the time for which a voter must be stable until its last demotion is forgotten.
+	demotionMemoryElectionTimeouts = 16
 	// hungVoterTimeout applies to a voter that responds but acknowledges nothing. An election waits about as long for a sync.
 	hungVoterTimeout = time.Minute
 )
 
-func (r *replica) countDemotionTicks(backoffCount int) int {
-	return demotionElectionTimeouts * r.worker.host.electionTicks << min(backoffCount, maxDemotionBackoffs)
+func (r *replica) countDemotionTicks(p *peer) int {
+	if p.wasRecentlyDemoted {
+		return repeatedDemotionElectionTimeouts * r.worker.host.electionTicks
+	}
+	return demotionElectionTimeouts * r.worker.host.electionTicks
 }
 
 func (r *replica) tickDemotionBackoff(p *peer) {
-	if p.stableTicks > r.countDemotionTicks(maxDemotionBackoffs) {
-		p.demotionCount = 0
+	if p.stableTicks > demotionMemoryElectionTimeouts*r.worker.host.electionTicks {
+		p.wasRecentlyDemoted = false
 	}
 }
 
@@ -51,7 +57,7 @@ func (r *replica) shouldDemote(p *peer) bool {
 // isUnavailable is false for a peer that is merely overloaded: a late response ends its silence too, a stall of the leader
 // counts as one tick, and a node that answers health probes is not silent.
 func (r *replica) isUnavailable(p *peer) bool {
-	return r.countSilentTicks(p) > r.countDemotionTicks(p.demotionCount) || p.isShuttingDown ||
+	return r.countSilentTicks(p) > r.countDemotionTicks(p) || p.isShuttingDown ||
 		p.lagTracker.ticksSinceProgress > r.worker.config.Timing.countTicks(hungVoterTimeout)
 }
 
@@ -77,13 +83,13 @@ func (r *replica) tickOutage() {
 // commitsWithout reports whether the other voters work as a quorum. Otherwise excluded could return, commit its own demotion,
 // and leave the group to voters that cannot commit.
 func (r *replica) commitsWithout(excluded *peer) bool {
-	stableCount := 1 // The leader.
+	workingCount := 1 // The leader.
 	for _, p := range r.leadership.peers {
-		if p != excluded && r.isVoter(p.id) && p.stableTicks > 0 {
-			stableCount++
+		if p != excluded && r.isVoter(p.id) && p.isKeepingUp() {
+			workingCount++
 		}
 	}
-	return stableCount > len(r.applied.Voters)/2 && r.leadership.commitWaitTicks <= maxTicksSinceResponse
+	return workingCount > len(r.applied.Voters)/2 && r.leadership.commitWaitTicks <= maxTicksSinceResponse
 }
 
 // awaitsOwnDemotion reports whether a node that shuts down should wait, so that the other nodes can restart without it at once.

@@ -56,15 +56,16 @@ type readRound struct {
 type peer struct {
 	id                 uint64
 	ticksSinceResponse int
-	// stableTicks counts the consecutive ticks at which the peer was trusted, responsive and caught up.
+	// stableTicks counts the consecutive ticks at which the peer was in service, and had acknowledged the commit index of the previous tick.
 	stableTicks int
 	// readyTicks counts the latest of them at which it also had no apply backlog.
 	readyTicks      int
-	demotionCount   int // Since the peer was last stable for long.
 	isTrusted       bool
 	hasApplyBacklog bool
 	isShortOfMemory bool
 	isShuttingDown  bool
+	// wasRecentlyDemoted excludes a demotion for a graceful stop.
+	wasRecentlyDemoted bool
 	// The first entry, and the leadership's readyCount, of the latest append that had entries.
 	firstSentIndex, lastSentReady uint64
 
@@ -77,6 +78,14 @@ type peer struct {
 
 func (p *peer) isResponsive() bool {
 	return p.isTrusted && p.ticksSinceResponse <= maxTicksSinceResponse
+}
+
+func (p *peer) isInService() bool { return p.isResponsive() && !p.isShuttingDown && p.repairIndex == 0 }
+
+// isKeepingUp reports whether p works as a voter. Unlike stableTicks, it allows a lag of maxLag, since a steady load keeps
+// a distant peer behind the commit index. No quorum is unsafe with a lagging voter, which acknowledges only what it has.
+func (p *peer) isKeepingUp() bool {
+	return p.isInService() && p.lagTracker.lag == wire.FollowerLag_LAG_NONE
 }
 
 func (r *replica) isServing() bool {
@@ -175,7 +184,7 @@ func (r *replica) tickLeader() {
 		p.stableTicks++
 		matchIndex := r.getProgress(p.id).Match
 		r.tickLag(p, matchIndex)
-		if !p.isResponsive() || p.isShuttingDown || p.repairIndex != 0 || matchIndex < l.lastTickCommit {
+		if !p.isInService() || matchIndex < l.lastTickCommit {
 			p.stableTicks = 0
 		}
 		if p.readyTicks++; p.stableTicks == 0 || p.hasApplyBacklog {

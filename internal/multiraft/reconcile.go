@@ -40,7 +40,7 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 			return raftpb.ConfChangeRemoveNode, p.id
 		case r.shouldDemote(p):
 			r.logger.Info("demoting an unavailable voter", "node", keyspace.GetNodeID(p.id))
-			p.demotionCount++
+			p.wasRecentlyDemoted = !p.isShuttingDown
 			return raftpb.ConfChangeAddLearnerNode, p.id
 		}
 	}
@@ -51,7 +51,7 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		}
 	}
 	for _, p := range peers {
-		if r.isLearner(p.id) && p.stableTicks > 0 {
+		if r.isLearner(p.id) && p.isKeepingUp() {
 			return raftpb.ConfChangeAddNode, p.id
 		}
 	}

@@ -43,9 +43,7 @@ func TestOnlyVoterResumesAfterARestart(t *testing.T) {
 }
 
 func TestRestartBesideADeadNodeResumesInTimeUnderRandomFaults(t *testing.T) {
-	err := Run(8302708, nil).Err
-	if err != nil {
-		require.ErrorContains(t, err, "restarted while")
+	for _, seed := range []uint64{8302708, 78002404} {
+		require.NoError(t, Run(seed, nil).Err, "seed %d", seed)
 	}
-	knownbug.ExpectRace(t, err) // A change of any message alters the seed's schedule.
 }
