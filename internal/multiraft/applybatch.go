@@ -22,7 +22,7 @@ type applyBatch struct {
 func (r *replica) queueApply(message *raftpb.Message) {
 	r.pendingApplies = append(r.pendingApplies, message)
 	batch := &r.applyBatch
-	batch.isDue = batch.isDue || r.isBacklog(message)
+	batch.isDue = batch.isDue || r.leadership != nil || r.isBacklog(message) // It stays due if the leadership ends first.
 	for _, entry := range message.Entries {
 		batch.size += r.store.measureEntryAt(entry.GetIndex())
 		batch.isDue = batch.isDue || batch.size >= r.worker.config.Timing.ApplyBurstBytes || entry.GetType() != raftpb.EntryNormal

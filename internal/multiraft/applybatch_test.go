@@ -2,8 +2,11 @@ package multiraft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestRestartedFollowerAppliesItsBacklogWithoutDelay(t *testing.T) {
@@ -16,4 +19,26 @@ func TestRestartedFollowerAppliesItsBacklogWithoutDelay(t *testing.T) {
 	follower := c.getReplica(3, 0)
 	require.GreaterOrEqual(t, follower.store.commit, uint64(3000))
 	require.GreaterOrEqual(t, follower.applied.AppliedIndex, uint64(3000))
+}
+
+func TestLeaderThatStepsDownAppliesItsLastCommit(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 1)
+	c.Advance(time.Second)
+	var acknowledgement *wire.RaftMessage
+	c.filter = func(message *wire.RaftMessage) bool {
+		if message.Type == wire.RaftMessageType_RAFT_APPEND_RESPONSE {
+			acknowledgement = message
+		}
+		return message.To != 1
+	}
+	c.call(1, c.makeWrite(0, 0))
+	c.Advance(50 * time.Millisecond)
+	c.crash(2, 3)
+	leader := c.getReplica(1, 0)
+	leader.receive(acknowledgement)
+	leader.abandonLedTerm()
+	c.Advance(time.Second)
+	require.Equal(t, leader.store.lastIndex(), leader.store.commit)
+	require.Equal(t, leader.store.commit, leader.applied.AppliedIndex)
 }
