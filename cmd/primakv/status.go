@@ -82,6 +82,10 @@ func checkAvailability(status *wire.ClusterStatus) error {
 		if hasBlockedLeader(status, group) {
 			return fmt.Errorf("the leader of %s is blocked: %w", clusterstatus.NameGroups([]keyspace.GroupID{group.Group}), primakv.ErrUnavailable)
 		}
+		if nodeIDs := clusterstatus.ListNeededBlockedVoters(status, group); len(nodeIDs) > 0 {
+			return fmt.Errorf("%s cannot commit without the blocked storage of nodes %v: %w",
+				clusterstatus.NameGroups([]keyspace.GroupID{group.Group}), nodeIDs, primakv.ErrUnavailable)
+		}
 	}
 	return nil
 }
@@ -140,7 +144,7 @@ func writeSummary(table io.Writer, status *wire.ClusterStatus) {
 		locks += fmt.Sprintf(", the oldest for %v", time.Duration(oldestLockAgeMs)*time.Millisecond)
 	}
 	isServing := func(shard *wire.GroupStatus) bool {
-		return clusterstatus.IsServing(shard) && !hasBlockedLeader(status, shard)
+		return clusterstatus.IsServing(shard) && !hasBlockedLeader(status, shard) && len(clusterstatus.ListNeededBlockedVoters(status, shard)) == 0
 	}
 	fmt.Fprintf(table, "cluster:\t%s is %s\n", status.ClusterId, health)
 	fmt.Fprintf(table, "nodes:\t%d of %d live\n", countFunc(status.Nodes, (*wire.NodeStatus).GetLive), len(status.Nodes))

@@ -36,9 +36,13 @@ func (m *LoopMeter) RecordStall(description string) {
 	m.stall = description
 }
 
-func (m *LoopMeter) getStall() string {
+// describeStall includes a sync that has taken syncTimeout. No comparison shows that if the peers' commits wait for it too.
+func (m *LoopMeter) describeStall(syncTimeout time.Duration) string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.stall == "" && m.oldestSyncAge >= syncTimeout {
+		return fmt.Sprintf("a sync of its log has not returned for %v", m.oldestSyncAge.Round(time.Second))
+	}
 	return m.stall
 }
 
@@ -73,7 +77,7 @@ func (m *Monitor) findBlockage() *wire.NodeHealth {
 		}
 	}
 	for _, meter := range m.meters {
-		if stall := meter.getStall(); stall != "" {
+		if stall := meter.describeStall(hungStorageTicks * m.config.Interval); stall != "" {
 			return &wire.NodeHealth{Cause: wire.DelayCause_DELAY_STORAGE, Detail: stall}
 		}
 	}

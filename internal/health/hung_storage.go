@@ -1,9 +1,6 @@
 package health
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // hungStorageTicks is the duration of a stall after which storage counts as hung rather than overloaded.
 const hungStorageTicks = 100
@@ -14,15 +11,9 @@ func (m *Monitor) IsStorageHung() bool { return m.assessment.Load().isStorageHun
 
 // trackStorageStall counts the current tick, and returns the next result of IsStorageHung.
 func (m *Monitor) trackStorageStall() bool {
-	isStalled := func(meter *LoopMeter) bool { return meter.isStorageStalled(ProgressTimeoutTicks * m.config.Interval) }
+	isStalled := func(meter *LoopMeter) bool { return meter.describeStall(ProgressTimeoutTicks*m.config.Interval) != "" }
 	if m.storageStallTicks++; !slices.ContainsFunc(m.meters, isStalled) {
 		m.storageStallTicks = 0
 	}
 	return ProgressTimeoutTicks+m.storageStallTicks >= hungStorageTicks
-}
-
-func (m *LoopMeter) isStorageStalled(timeout time.Duration) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.stall != "" || m.oldestSyncAge >= timeout
 }

@@ -4,7 +4,7 @@
 // round trips to its peers. It is slow if its sustained delay far exceeds the peak delay of the median
 // leader among its peers, so a load that delays all leaders makes none slow.
 // A stalled node cannot report, so each node also judges its peers by their round trips.
-// A node is blocked while a replica makes no progress, or while it lacks one of its Dependencies.
+// A node is blocked while a replica or a sync makes no progress, or while it lacks one of its Dependencies.
 // See journal/slow-nodes.md and journal/leadership-stability.md.
 //
 // The package performs no I/O, and is deterministic under eventloop.Scheduler.

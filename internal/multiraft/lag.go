@@ -8,7 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// This file measures, for the status reports, how far each peer of a leader is behind.
+// This file measures, for promotions and status reports, how far each peer of a leader is behind.
 
 const (
 	// maxLag is twice the longest supported round trip.
@@ -29,10 +29,11 @@ type lagTracker struct {
 
 func (t *lagTracker) recordProgress() { t.ticksSinceProgress, t.hasSnapshotTimedOut = 0, false }
 
-// recordWait records that a snapshot waits for this node or for a slot, which is no stall unless the peer's disk is hung.
-func (t *lagTracker) recordWait() {
-	if !t.hasSnapshotTimedOut {
-		t.ticksSinceProgress = 0
+// recordSnapshotWait records that a snapshot for p waits for this node or for a slot. That is no stall unless the disk of p
+// is hung, which only its node can tell if the transfers of other groups hold the slots.
+func (r *replica) recordSnapshotWait(p *peer) {
+	if !p.lagTracker.hasSnapshotTimedOut && r.getCondition(p.id) != wire.HealthCondition_HEALTH_BLOCKED {
+		p.lagTracker.ticksSinceProgress = 0
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const laggingGroupCount = 2 * maxSnapshotsPerNode
@@ -54,6 +53,21 @@ func TestHungReceiverDoesNotKeepTheSendersSnapshotSlots(t *testing.T) {
 	}
 	c.waitUntilConverged()
 	require.Zero(t, hungNode.process.host.incomingSnapshots.usedCount.Load())
+}
+
+// Four transfers keep the slots of the receiver, which refuses the snapshots of all other groups.
+func TestHungReceiverIsStalledAndDemotedInEachGroup(t *testing.T) {
+	c := startClusterWithLaggingGroups(t)
+	c.getNode(3).isWorkHung, c.getNode(3).isSyncHung = true, true
+	c.write(laggingGroupCount, 1)
+	c.Advance(snapshotAckTimeout + 2*stallTimeout)
+	for group := range keyspace.GroupID(laggingGroupCount) {
+		require.Equal(t, []uint32{3}, c.getReplica(1, group).getStatus().StalledVoterNodeIds, "group %d", group)
+	}
+	c.Advance(hungVoterTimeout)
+	for group := range keyspace.GroupID(laggingGroupCount) {
+		require.True(t, c.getReplica(1, group).isDemoted(3), "group %d", group)
+	}
 }
 
 // A replica whose installation of a snapshot hangs answers heartbeats, but neither accepts nor refuses a chunk.
@@ -110,7 +124,11 @@ func TestRepeatedTransfersToTwoHungNodesLeaveASnapshotSlotFree(t *testing.T) {
 }
 
 func TestSlowReplacementOfTwoHungNodesGetsASnapshotSlot(t *testing.T) {
-	knownbug.Expect(t, startClusterWithTwoHungNodes(t).moveGroupToSlowNode(5))
+	for delay := time.Duration(0); delay < snapshotAckTimeout; delay += 5 * time.Second {
+		c := startClusterWithTwoHungNodes(t)
+		c.Advance(delay) // The transfers to the hung nodes start again after each snapshotAckTimeout.
+		require.NoError(t, c.moveGroupToSlowNode(5), "after %v", delay)
+	}
 }
 
 // moveGroupToSlowNode returns an error if nodeID receives no snapshot of group 0.

@@ -44,7 +44,7 @@ func (r *replica) startOutgoingSnapshot(peerID uint64) {
 	switch {
 	case p == nil || p.snapshot != nil:
 	case r.needsRepair() || !r.tryAcquireSnapshotSlot(peerID):
-		p.lagTracker.recordWait()
+		r.recordSnapshotWait(p)
 		r.raft.ReportSnapshot(peerID, raft.SnapshotFailure)
 	default:
 		l.snapshotCount++
@@ -124,7 +124,7 @@ func (r *replica) tickOutgoingSnapshot(p *peer) {
 	}
 	transfer.waitTicks++
 	if transfer.isReading || transfer.isThrottled {
-		p.lagTracker.recordWait()
+		r.recordSnapshotWait(p)
 	}
 	if len(transfer.window.inFlight) > 0 {
 		transfer.unansweredTicks++
@@ -154,7 +154,7 @@ func (r *replica) handleSnapshotAck(p *peer, message *wire.RaftMessage) {
 	}
 	transfer := p.snapshot
 	transfer.unansweredTicks = 0
-	p.lagTracker.recordWait()
+	r.recordSnapshotWait(p)
 	switch ack.Result {
 	case wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN:
 		p.lagTracker.recordProgress()

@@ -9,14 +9,19 @@ type outgoingSnapshotSlots struct {
 	countByNodeID map[uint32]int // Guarded by mutex.
 }
 
-// tryAcquireForNode gives a slow node, whose disk may be hung, at most half of the slots, and never the last one.
+// tryAcquireForNode gives a slow node, whose disk may be hung, at most half of the slots, and never the last one. The only
+// transfer to a node may use as many spare slots again, so that hung receivers exclude no other, even one that is slow itself.
 func (s *outgoingSnapshotSlots) tryAcquireForNode(nodeID uint32, isSlow bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isAtSlowLimit := s.countByNodeID[nodeID] >= maxSnapshotsPerNode/2 || s.usedCount.Load() >= maxSnapshotsPerNode-1
-	if isSlow && isAtSlowLimit || !s.tryAcquire() {
+	nodeTransferCount, freeCount := s.countByNodeID[nodeID], maxSnapshotsPerNode-s.usedCount.Load()
+	if nodeTransferCount == 0 {
+		freeCount += maxSnapshotsPerNode
+	}
+	if freeCount <= 0 || isSlow && (freeCount == 1 || nodeTransferCount >= maxSnapshotsPerNode/2) {
 		return false
 	}
+	s.usedCount.Add(1)
 	if s.countByNodeID == nil {
 		s.countByNodeID = map[uint32]int{}
 	}
