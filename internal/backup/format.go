@@ -77,11 +77,13 @@ func (w *frameWriter) writeFrame(kind frameKind, payload []byte) error {
 type frameReader struct {
 	position
 	input *bufio.Reader
+	// checkFrame receives the checksum of each intact frame, before its payload is returned.
+	checkFrame func(checksum uint64) error
 }
 
 // newFrameReader consumes the signature.
-func newFrameReader(input io.Reader) (*frameReader, error) {
-	r := &frameReader{input: bufio.NewReader(input)}
+func newFrameReader(input io.Reader, checkFrame func(checksum uint64) error) (*frameReader, error) {
+	r := &frameReader{input: bufio.NewReader(input), checkFrame: checkFrame}
 	start := make([]byte, len(signature)+1)
 	if err := r.readFull(start); err != nil {
 		return nil, err
@@ -112,6 +114,9 @@ func (r *frameReader) readFrame() (frameKind, []byte, error) {
 	}
 	if r.checksum = xxh3.HashSeed(frame[:end], r.checksum); r.checksum != binary.LittleEndian.Uint64(frame[end:]) {
 		return 0, nil, newFormatError("damaged: checksum mismatch in the frame at byte %d", start)
+	}
+	if err := r.checkFrame(r.checksum); err != nil {
+		return 0, nil, err
 	}
 	return frameKind(frame[0]), frame[framePrefixSize:end], nil
 }

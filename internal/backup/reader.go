@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -15,7 +16,8 @@ import (
 // File is an open backup that has passed verification.
 type File struct {
 	Summary
-	file *os.File
+	file           *os.File
+	frameChecksums []uint64 // As verified, in the order of the file.
 }
 
 // Open reads, decompresses and checks the whole backup at path. It passes the number of file bytes
@@ -26,7 +28,11 @@ func Open(ctx context.Context, path string, onProgress func(byteCount int)) (*Fi
 		return nil, err
 	}
 	f := &File{file: file}
-	if f.Summary, err = readBackup(ctx, progressReader{f.newReader(), onProgress}, func(_, _ []byte) error { return nil }); err != nil {
+	recordFrame := func(checksum uint64) error {
+		f.frameChecksums = append(f.frameChecksums, checksum)
+		return nil
+	}
+	if f.Summary, err = readBackup(ctx, progressReader{f.newReader(), onProgress}, recordFrame, func(_, _ []byte) error { return nil }); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("verify %s: %w", path, err)
 	}
@@ -35,6 +41,19 @@ func Open(ctx context.Context, path string, onProgress func(byteCount int)) (*Fi
 
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }
+
+// readEntries reads the file again. It passes to visit only entries that Open has verified, even if the file has been overwritten.
+func (f *File) readEntries(ctx context.Context, visit func(key, value []byte) error) error {
+	expected := f.frameChecksums
+	_, err := readBackup(ctx, f.newReader(), func(checksum uint64) error {
+		if len(expected) == 0 || checksum != expected[0] {
+			return errors.New("the file was replaced after its verification")
+		}
+		expected = expected[1:]
+		return nil
+	}, visit)
+	return err
+}
 
 // newReader starts at the beginning of the file. It fails on a pipe, which cannot be read twice.
 func (f *File) newReader() io.Reader { return io.NewSectionReader(f.file, 0, math.MaxInt64) }
@@ -50,9 +69,9 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readBackup passes each entry to visit, which must not retain the slices.
-func readBackup(ctx context.Context, input io.Reader, visit func(key, value []byte) error) (Summary, error) {
-	frames, err := newFrameReader(input)
+// readBackup passes the checksum of each frame to checkFrame, and then its entries to visit, which must not retain the slices.
+func readBackup(ctx context.Context, input io.Reader, checkFrame func(checksum uint64) error, visit func(key, value []byte) error) (Summary, error) {
+	frames, err := newFrameReader(input, checkFrame)
 	if err != nil {
 		return Summary{}, err
 	}

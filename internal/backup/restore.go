@@ -137,7 +137,7 @@ func (r *restoreRun) loadEntries(ctx context.Context, file *File) error {
 // splitIntoBatches passes every entry of file to emit, in batches for the shards of a cluster.
 func splitIntoBatches(ctx context.Context, file *File, shardCount int, emit func(shardIndex int, batch block)) error {
 	batches, fullSize := make([]block, shardCount), min(fullBatchSize, maxPendingSize/shardCount)
-	summary, err := readBackup(ctx, file.newReader(), func(key, value []byte) error {
+	err := file.readEntries(ctx, func(key, value []byte) error {
 		shardIndex := int(keyspace.LocateKey(key, shardCount) - 1)
 		batch := &batches[shardIndex]
 		if batch.appendEntry(key, value); len(batch.data) >= fullSize || batch.entryCount == fullBatchKeyCount {
@@ -148,9 +148,6 @@ func splitIntoBatches(ctx context.Context, file *File, shardCount int, emit func
 	})
 	if err != nil {
 		return err
-	}
-	if summary.Checksum != file.Checksum {
-		return errors.New("the file was replaced after its verification")
 	}
 	for shardIndex, batch := range batches {
 		if batch.entryCount > 0 {
