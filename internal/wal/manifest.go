@@ -59,7 +59,7 @@ func (l *FileLog) updateManifest(update func(*manifest)) {
 }
 
 func (l *FileLog) persistManifest() error {
-	if err := l.writeManifest(); err != nil {
+	if _, err := l.manifestFile.WriteAt(l.manifest.encode(), 0); err != nil {
 		return err
 	}
 	if err := l.manifestFile.SyncData(); err != nil {
@@ -68,19 +68,7 @@ func (l *FileLog) persistManifest() error {
 	return nil
 }
 
-func (l *FileLog) writeManifest() error {
-	_, err := l.manifestFile.WriteAt(l.manifest.encode(), 0)
-	return err
-}
-
 // EnableTruncationCheck makes each later sync write its end to the manifest. Open then reports the loss of the
 // last synced records, which otherwise looks like a torn tail, because their sync markers are lost with them.
-// That write is not synced, so after a power loss the check covers what the kernel had written back.
+// That write needs a second sync, after the segment's: the manifest must never be ahead of the records.
 func (l *FileLog) EnableTruncationCheck() { l.checksTruncation.Store(true) }
-
-func (l *FileLog) recordDurableEnd(end Position) {
-	l.manifestMutex.Lock()
-	defer l.manifestMutex.Unlock()
-	l.manifest.durable = end
-	l.check(l.writeManifest())
-}

@@ -45,10 +45,10 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 	isSegmentFull := int64(end-group.segment.start) >= l.getSegmentSize()
 	if group.needsSync || isSegmentFull {
 		l.check(group.segment.sync())
-		l.markDurable(end)
 		if l.checksTruncation.Load() {
-			l.recordDurableEnd(end)
+			l.updateManifest(func(m *manifest) { m.durable = end })
 		}
+		l.markDurable(end)
 	}
 	if len(group.waiters) > 0 {
 		l.config.Observer.BeginBatch()
