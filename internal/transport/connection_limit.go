@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/primakv/primakv/internal/security"
 )
 
 // priorityHeader marks the upgrade request of a node, its gateway or an administrative command.
@@ -88,10 +90,16 @@ func (l *ConnectionLimiter) RecordState(connection net.Conn, state http.ConnStat
 func (l *ConnectionLimiter) CheckRequest(request *http.Request) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.busy.Len() > l.limit-l.getReserve() && request.Header.Get(priorityHeader) == "" {
+	if l.busy.Len() > l.limit-l.getReserve() && !hasPriority(request) {
 		return ErrTooManyConnections
 	}
 	return nil
+}
+
+// hasPriority reports whether request is the upgrade of a node or an administrator that asks for priority.
+func hasPriority(request *http.Request) bool {
+	role, err := authenticate(request.TLS)
+	return err == nil && role != security.RoleClient && request.URL.Path == Path && request.Header.Get(priorityHeader) != ""
 }
 
 type limitedSocket struct {

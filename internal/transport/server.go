@@ -133,7 +133,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	accepted := s.newAcceptedConnection(newConnection(s.ctx), role)
 	accepted.peerID, accepted.dialedAddress, accepted.sharing.peerAddress = peerID, dialedAddress, s.getSharingPeer(request, role)
-	accepted.isClient = request.Header.Get(sharingHeader) == ""
+	accepted.isClient = !isServingPeer(request, role)
 	accepted.version, accepted.remoteAddress = version, request.RemoteAddr
 	if err := errors.Join(accepted.attach(socket), acceptUpgrade(socket, buffered, s.config.ClusterID(), version)); err != nil {
 		accepted.abort(err)

@@ -27,10 +27,15 @@ type sharingState struct {
 	wasShared    bool         // Guarded by Server.mutex.
 }
 
+// isServingPeer reports whether the sender of request is a node that also serves requests on the connection.
+func isServingPeer(request *http.Request, role security.Role) bool {
+	return role == security.RoleNode && request.Header.Get(sharingHeader) != ""
+}
+
 // getSharingPeer returns the sharingState.peerAddress of the connection that request opens.
 func (s *Server) getSharingPeer(request *http.Request, role security.Role) string {
 	pool, address := s.config.Pool, request.Header.Get(SenderHeader)
-	if pool == nil || role != security.RoleNode || request.Header.Get(sharingHeader) == "" || address >= pool.config.Name {
+	if pool == nil || !isServingPeer(request, role) || address >= pool.config.Name {
 		return ""
 	}
 	return address
