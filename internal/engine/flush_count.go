@@ -61,7 +61,7 @@ func (p *Pebble) verifyManifest(checkFlushCount func(*pebble.DB) error) error {
 	options.ReadOnly = true
 	options.DisableTableStats = true
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // Get returns it.
-	db, err := pebble.Open(p.config.Directory, options)
+	db, err := p.openDatabase(options)
 	if err != nil {
 		return err
 	}

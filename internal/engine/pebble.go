@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/primakv/primakv/internal/descriptors"
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/durable"
 	"github.com/primakv/primakv/internal/volume"
@@ -72,6 +73,7 @@ type Pebble struct {
 	missingTables []string
 	manifestEnd   manifestEnd
 	flushSyncs    *flushSyncs
+	tableSlots    tableSlots
 	// pooledBatches keep their buffers, which would otherwise grow by reallocation in each checkpoint.
 	pooledBatches chan *pebble.Batch
 	// reservations bounds the uncommitted batches, which accumulate while Pebble stalls writes.
@@ -115,6 +117,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	p.flushSyncs = newFlushSyncs()
+	p.tableSlots = make(tableSlots, descriptors.GetTableLimit())
 	p.rewriteRequests = make(chan region, 1)
 	p.damageSignal, p.scrubSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.tableSignal = make(chan struct{}, 1)
@@ -166,7 +169,7 @@ func (p *Pebble) open(ctx context.Context) error {
 	}
 	options.EnsureDefaults()
 	p.readerOptions = options.MakeReaderOptions()
-	if p.db, err = pebble.Open(p.config.Directory, options); err != nil {
+	if p.db, err = p.openDatabase(options); err != nil {
 		return classifyOpenError(err)
 	}
 	if isFlushCountLost {

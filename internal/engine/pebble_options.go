@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/primakv/primakv/internal/descriptors"
 	"github.com/primakv/primakv/internal/diskspace"
 )
 
@@ -71,7 +70,6 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 		CacheSize:                   p.getMemoryLimit(), // Pebble charges the memtables to the cache.
 		MemTableSize:                uint64(p.getMemTableSize()),
 		MemTableStopWritesThreshold: maxMemTableCount,
-		MaxOpenFiles:                descriptors.GetTableLimit(),
 		// Each checkpoint deletes a range. An idle node would otherwise never flush it, and so keep the deleted data.
 		FlushDelayDeleteRange: 10 * time.Second,
 

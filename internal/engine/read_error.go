@@ -48,19 +48,27 @@ func wrapReadError(err error, path string, offset int64, size int) error {
 
 // Open returns a table whose failed reads are readErrors, and whose reads verify the checksums of blocks.
 func (f checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if filepath.Ext(path) != tableExtension {
+		return f.FS.Open(path, options...)
+	}
+	releaseSlot := f.engine.tableSlots.acquire()
 	file, err := f.FS.Open(path, options...)
-	switch {
-	case filepath.Ext(path) != tableExtension:
-		return file, err
-	case err != nil:
+	if err != nil {
+		releaseSlot()
 		return nil, wrapReadError(err, path, 0, 0)
 	}
-	return readableTable{File: file, path: path}, nil
+	return readableTable{File: file, path: path, releaseSlot: releaseSlot}, nil
 }
 
 type readableTable struct {
 	vfs.File
-	path string
+	path        string
+	releaseSlot func()
+}
+
+func (t readableTable) Close() error {
+	defer t.releaseSlot()
+	return t.File.Close()
 }
 
 func (t readableTable) ReadAt(buffer []byte, offset int64) (int, error) {
