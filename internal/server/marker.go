@@ -16,8 +16,9 @@ import (
 // markerFile is a recovery.Marker that is mapped from a locked file. The kernel keeps its pages when the process
 // dies. Its name has the boot ID, so it is never read after a reboot, and needs no sync.
 type markerFile struct {
-	file *os.File
-	data []byte
+	file   *os.File
+	data   []byte
+	bootID string
 }
 
 // openMarker implements node.Config.OpenMarker. A node without a marker is safe, so a failure does not stop it.
@@ -26,15 +27,19 @@ func (s *Server) openMarker(clusterID string, nodeID uint32, groupCount int) rec
 		return nil
 	}
 	// The cluster ID comes from the network, and is hexadecimal here so that it cannot name another directory.
-	name := fmt.Sprintf("marker-v%d-%x-%d", recovery.MarkerFormatVersion, clusterID, nodeID)
+	formatName := func(version int) string { return fmt.Sprintf("marker-v%d-%x-%d", version, clusterID, nodeID) }
 	directory := filepath.Join(s.config.RuntimeDirectory, fmt.Sprintf("primakv-%d", os.Geteuid()))
-	marker, err := openMarkerFile(directory, name, groupCount*int(unsafe.Sizeof(recovery.MarkerSlot{})))
+	file, err := openMarkerFile(directory, formatName(recovery.MarkerFormatVersion), groupCount*int(unsafe.Sizeof(recovery.MarkerSlot{})))
 	if err != nil {
 		s.config.Logger.Warn("cannot open the restart marker, which reveals a stale data directory; set --runtime-dir", "error", err)
 		return nil
 	}
-	s.marker.Store(marker)
-	return unsafe.Slice((*recovery.MarkerSlot)(unsafe.Pointer(unsafe.SliceData(marker.data))), groupCount)
+	s.marker.Store(file)
+	marker := unsafe.Slice((*recovery.MarkerSlot)(unsafe.Pointer(unsafe.SliceData(file.data))), groupCount)
+	if err := importLegacyMarker(marker, filepath.Join(directory, formatName(1)+"-"+file.bootID), groupCount); err != nil {
+		s.config.Logger.Warn("cannot read the restart marker of an earlier release", "error", err)
+	}
+	return marker
 }
 
 func openMarkerFile(directory, name string, size int) (*markerFile, error) {
@@ -53,7 +58,7 @@ func openMarkerFile(directory, name string, size int) (*markerFile, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("map %s: %w", file.Name(), err), file.Close())
 	}
-	return &markerFile{file, data}, nil
+	return &markerFile{file, data, bootID}, nil
 }
 
 // makePrivateDirectory refuses a directory in which another user could replace a marker.
