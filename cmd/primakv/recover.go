@@ -26,12 +26,17 @@ func newRecoverCommand() *cobra.Command {
 that still has its disk. Name the others in --lost, and any whose disk is an old copy: they are
 retired for good, and must be stopped. The cluster serves no transaction while the command runs.
 
-If the surviving disks may lack acknowledged writes, it names the shards, changes nothing and exits
-with code 2. With --accept-data-loss it continues, lists each partly applied transaction, and leaves
-a report in "primakv status" until "primakv recover --acknowledge".
+Unless the surviving disks provably have all acknowledged writes, it names the shards, changes
+nothing and exits with code 2. A node that has restarted or paused cannot prove that its disk is
+current. Name it in --confirm-current only if it was neither restored from a copy or a snapshot, nor
+named in --lost before.
+
+With --accept-data-loss it continues without a proof, lists each partly applied transaction, and
+leaves a report in "primakv status" until "primakv recover --acknowledge".
 
 If the command fails or is interrupted, run it again.`,
 		Example: `  primakv recover --lost 10.0.0.2:7400 --dry-run
+  primakv recover --lost 2 --confirm-current 3
   primakv recover --lost 2,3 --accept-data-loss
   primakv recover --acknowledge`,
 		Args: requireArguments(),
@@ -39,11 +44,12 @@ If the command fails or is interrupted, run it again.`,
 	flags := addRequestFlags(command, 10*time.Minute)
 	var config generation.Config
 	command.Flags().Var(&addressList{target: &config.LostNodes}, "lost", "comma-separated IDs or advertised addresses of the `nodes` to retire")
+	command.Flags().Var(&addressList{target: &config.CurrentNodes}, "confirm-current", "confirm that these `nodes` were not restored from a copy or a snapshot, and not retired")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "continue even if acknowledged writes may be lost")
 	command.Flags().BoolVar(&config.ClosesLossyShards, "close-lossy-shards", false, "continue, but keep the shards closed that may have lost writes")
 	command.Flags().BoolVar(&config.IsDryRun, "dry-run", false, "check the plan, and change nothing")
 	acknowledges := command.Flags().Bool("acknowledge", false, "only remove the reports of earlier data losses from the status")
-	for _, name := range []string{"lost", "accept-data-loss", "close-lossy-shards", "dry-run"} {
+	for _, name := range []string{"lost", "confirm-current", "accept-data-loss", "close-lossy-shards", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("acknowledge", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -73,10 +79,11 @@ type partialTxnJSON struct {
 }
 
 type recoveryJSON struct {
-	IsNeeded     bool               `json:"needed"`
-	IsRecovered  bool               `json:"recovered"`
-	RetiredNodes []string           `json:"retired_nodes,omitempty"`
-	LossyShards  []keyspace.GroupID `json:"lossy_shards,omitempty"`
+	IsNeeded         bool               `json:"needed"`
+	IsRecovered      bool               `json:"recovered"`
+	RetiredNodes     []string           `json:"retired_nodes,omitempty"`
+	LossyShards      []keyspace.GroupID `json:"lossy_shards,omitempty"`
+	UnconfirmedNodes []string           `json:"unconfirmed_nodes,omitempty"`
 }
 
 func recoverCluster(ctx context.Context, client *admin.Client, config generation.Config, output io.Writer, asJSON bool) error {
@@ -97,10 +104,10 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 	}
 	var loss *generation.DataLossError
 	if errors.As(err, &loss) && asJSON { // The message names only the first shards.
-		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards}))
+		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards, UnconfirmedNodes: loss.UnconfirmedNodes}))
 	}
 	switch {
-	case errors.Is(err, generation.ErrInvalidLostNodes), loss != nil && !loss.AreClosed:
+	case errors.Is(err, generation.ErrInvalidLostNodes), errors.Is(err, generation.ErrInvalidCurrentNodes), loss != nil && !loss.AreClosed:
 		return usageError{err}
 	case errors.Is(err, generation.ErrNodeUnavailable):
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
@@ -127,7 +134,7 @@ func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
 	case len(summary.LossyShards) > 0:
 		lines = append(lines, "the surviving disks may lack acknowledged writes of "+clusterstatus.NameGroups(summary.LossyShards))
 	default:
-		lines = append(lines, "no acknowledged write is lost, unless a surviving disk was restored from an old copy")
+		lines = append(lines, "no acknowledged write is lost")
 	}
 	if len(summary.RetiredNodes) > 0 {
 		lines = append(lines, "a recovery retires "+strings.Join(summary.RetiredNodes, ", ")+"; start each replacement on an empty data directory")

@@ -219,7 +219,7 @@ func (d diagnoser) adviseRecovery() string {
 	if len(downIDs) > 0 {
 		command += " --lost " + strings.ReplaceAll(d.nameNodes(downIDs), " ", "")
 	}
-	return fmt.Sprintf("run `%s`, which refuses a possible loss of data if --lost also names each node on an old copy of its disk", command)
+	return fmt.Sprintf("run `%s`, which refuses a possible loss of data%s", command, d.adviseConfirmation(command))
 }
 
 func (d diagnoser) adviseRelease(nodeNames string) string {

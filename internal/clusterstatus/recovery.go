@@ -3,12 +3,17 @@ package clusterstatus
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 const unfinishedRecoveryAction = "wait for `primakv recover` to finish, or run it again"
+
+// ConfirmationCondition is what an operator asserts of the nodes in `primakv recover --confirm-current`.
+const ConfirmationCondition = "none of them was restored from a copy or a snapshot, or named in an earlier --lost"
 
 // IsServing reports whether group has a leader that a recovery does not keep closed.
 func IsServing(group *wire.GroupStatus) bool {
@@ -25,12 +30,42 @@ func checkRecovery(clusterMap *wire.ClusterMap, reports []*wire.NodeReport, stat
 		shard.Ready = false
 		return diagnosis{"closed by an unfinished recovery", unfinishedRecoveryAction + "; it names any data loss that it refuses"}
 	})
-	if len(problems) == 0 && (clusterMap.PendingRecovery != nil || slices.ContainsFunc(reports, (*wire.NodeReport).GetIsFrozen)) {
+	if len(problems) == 0 && (clusterMap.PendingRecovery != nil || slices.ContainsFunc(reports, isFrozenByRecovery)) {
 		problems = []*wire.Problem{{Description: "a recovery is unfinished", Action: unfinishedRecoveryAction}}
 	}
 	if status.IsRecoveryUnfinished = len(problems) > 0; status.IsRecoveryUnfinished {
 		status.Ready, status.Problems = false, append(problems, status.Problems...)
 	}
+	for _, report := range reports {
+		if node := placement.FindNode(clusterMap, report.GetNodeId()); node != nil && report.IsRetired {
+			status.Ready, status.Problems = false, slices.Insert(status.Problems, 0, &wire.Problem{
+				Description: fmt.Sprintf("the data directory of node %d at %s is retired: `primakv recover` has continued the cluster without it", node.Id, node.Address),
+				Action:      "stop that node, and start those that the recovery has kept, which have the later writes",
+			})
+		}
+	}
+}
+
+func isFrozenByRecovery(report *wire.NodeReport) bool {
+	return report.GetIsFrozen() && !report.IsRetired
+}
+
+// adviseConfirmation extends the advice to run command with the nodes whose disks it may be unable to verify: those with an
+// untrusted copy of a shard that has no leader to confirm it.
+func (d diagnoser) adviseConfirmation(command string) string {
+	var nodeIDs []uint32
+	for _, shard := range d.status.Shards {
+		for _, replica := range shard.Replicas {
+			if shard.LeaderNodeId == 0 && replica.Recovering && replica.LastIndex > 0 {
+				nodeIDs = append(nodeIDs, keyspace.GetNodeID(replica.ReplicaId))
+			}
+		}
+	}
+	if len(nodeIDs) == 0 {
+		return ""
+	}
+	names := d.nameNodes(slices.Compact(slices.Sorted(slices.Values(nodeIDs))))
+	return fmt.Sprintf("; if it cannot verify %s, and %s, run `%s --confirm-current %s`", names, ConfirmationCondition, command, strings.ReplaceAll(names, " ", ""))
 }
 
 // SetLosses adds to status what only the metadata leader knows: the data losses that no operator has acknowledged.

@@ -39,7 +39,7 @@ func (r *Run) inspect(done func(error)) {
 		done(r.chooseSurvivors())
 		return
 	}
-	lost, _ := r.findLostNodes() // A newer map may have the unknown names.
+	lost, _ := r.findNodes(r.config.LostNodes, ErrInvalidLostNodes) // A newer map may have the unknown names.
 	pendingCount := len(unasked)
 	for _, node := range unasked {
 		deadline := r.config.Loop.Now() + inspectionTimeout
@@ -57,28 +57,30 @@ func (r *Run) inspect(done func(error)) {
 	}
 }
 
-// findLostNodes resolves Config.LostNodes. An address names the latest node that has had it.
-func (r *Run) findLostNodes() (lost []*wire.Node, err error) {
+// findNodes resolves node IDs and addresses. An address names the latest node that has had it. The error for an unknown name wraps errInvalid.
+func (r *Run) findNodes(names []string, errInvalid error) (nodes []*wire.Node, err error) {
 	nodesByName := map[string]*wire.Node{}
 	for _, node := range r.newestMap.Nodes {
 		nodesByName[node.Address], nodesByName[strconv.Itoa(int(node.Id))] = node, node
 	}
-	for _, name := range r.config.LostNodes {
+	for _, name := range names {
 		if node := nodesByName[name]; node != nil {
-			lost = append(lost, node)
+			nodes = append(nodes, node)
 		} else {
-			err = fmt.Errorf("%w: cluster %s has no node with address or ID %q", ErrInvalidLostNodes, r.newestMap.ClusterId, name)
+			err = fmt.Errorf("%w: cluster %s has no node with address or ID %q", errInvalid, r.newestMap.ClusterId, name)
 		}
 	}
-	return lost, err
+	return nodes, err
 }
 
 // chooseSurvivors checks the inspections.
 func (r *Run) chooseSurvivors() error {
-	lost, err := r.findLostNodes()
-	if err != nil {
+	lost, lostErr := r.findNodes(r.config.LostNodes, ErrInvalidLostNodes)
+	current, currentErr := r.findNodes(r.config.CurrentNodes, ErrInvalidCurrentNodes)
+	if err := cmp.Or(lostErr, currentErr); err != nil {
 		return err
 	}
+	r.confirmedNodeIDs = listNodeIDs(current)
 	var silentAddresses []string
 	var firstFailure *wire.Error
 	for _, node := range r.newestMap.Nodes {
@@ -117,6 +119,9 @@ func IsAwaitedBy(clusterMap *wire.ClusterMap, promises []*wire.GenerationPromise
 		return promise.Generation > clusterMap.Generation || promise.Generation == clusterMap.Generation && clusterMap.PendingRecovery != nil
 	})
 }
+
+// IsRetirement reports whether promise is one that a node has stored on learning of its retirement, and not for a run.
+func IsRetirement(promise *wire.GenerationPromise) bool { return promise.RunId == 0 }
 
 // callSurvivors calls done with the first failure, once each survivor has answered or timed out.
 func (r *Run) callSurvivors(newRequest func(*wire.Node) *wire.RecoveryRequest, done func(error)) {

@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -15,74 +14,83 @@ const (
 	mapVersionsPerGeneration = 1 << 12
 )
 
+// Survivor is an initialized node that takes part in a recovery.
+type Survivor struct {
+	NodeID     uint32
+	ClusterMap *wire.ClusterMap // The node's own.
+	Replicas   []Replica
+}
+
 // Plan is the start of a generation.
 type Plan struct {
 	// ClusterMap has the generation, the lost nodes as removed, and the shards that may lose acknowledged entries.
 	ClusterMap *wire.ClusterMap
-	Restarts   []*wire.GroupRestart // Indexed by group.
+	Groups     []GroupPlan // Indexed by group. One without a surviving replica has only its Restart.
+	// UnreadableShards lose no entry, but have no readable copy. The map omits them, because a repair ends that state.
+	UnreadableShards []keyspace.GroupID
 }
 
-// NewPlan plans generation from the newest map and from the logs of the nodes survivorIDs, of which there is at least one.
-func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs, survivorIDs []uint32, logs []*wire.ReplicaLog) *Plan {
+// NewPlan plans generation from the newest map and from at least one survivor.
+func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, survivors []Survivor) *Plan {
 	next := newest.CloneVT()
 	next.Generation, next.Version = generation, max(next.Version+skippedMapVersions, generation*mapVersionsPerGeneration)
 	next.OracleFloor += keyspace.RecoveryTimestampSkip
 	for _, nodeID := range lostNodeIDs {
 		next.Nodes[nodeID-1].State = wire.NodeState_REMOVED
 	}
-	logsByGroup := make([][]*wire.ReplicaLog, len(next.Groups))
-	for _, log := range logs {
-		logsByGroup[log.Group] = append(logsByGroup[log.Group], log)
+	var survivorIDs []uint32
+	replicasByGroup := make([][]Replica, len(next.Groups))
+	for _, survivor := range survivors {
+		survivorIDs = append(survivorIDs, survivor.NodeID)
+		for _, replica := range survivor.Replicas {
+			replicasByGroup[replica.Group] = append(replicasByGroup[replica.Group], replica)
+		}
 	}
-	plan, lossyShards := &Plan{ClusterMap: next}, next.PendingRecovery.GetLossyShards()
-	for index, groupLogs := range logsByGroup {
+	plan, lossyShards, servedMap := &Plan{ClusterMap: next}, next.PendingRecovery.GetLossyShards(), findLastServedMap(newest, survivors)
+	for index, replicas := range replicasByGroup {
 		group := keyspace.GroupID(index)
 		id := keyspace.MakeReplicaID(0, survivorIDs[index%len(survivorIDs)])
-		restart, isLossless := &wire.GroupRestart{Group: group, SourceReplicaId: id, Voters: []uint64{id}, IsEmpty: true}, false
-		if len(groupLogs) > 0 {
-			restart, isLossless = PlanGroup(groupLogs)
+		groupPlan := GroupPlan{Restart: &wire.GroupRestart{Group: group, SourceReplicaId: id, Voters: []uint64{id}, IsEmpty: true}}
+		if len(replicas) > 0 {
+			groupPlan = PlanGroup(replicas)
 		}
-		// The metadata group holds no data of applications: it continues from the nodes' maps and the shards' records.
-		if !isLossless && group != keyspace.MetadataGroup {
+		switch {
+		case group == keyspace.MetadataGroup: // It holds no data of applications, and continues from the nodes' maps and the shards' records.
+		case slices.Contains(lossyShards, group):
+		case !groupPlan.IsLossless || !groupPlan.coversGeneration(servedMap):
 			lossyShards = append(lossyShards, group)
+		case !groupPlan.HasReadableCopy:
+			plan.UnreadableShards = append(plan.UnreadableShards, group)
 		}
-		plan.Restarts = append(plan.Restarts, restart)
-		next.Groups[group] = placeGroup(next.Groups[group].NodeIds, restart, survivorIDs)
+		plan.Groups = append(plan.Groups, groupPlan)
+		next.Groups[group] = placeGroup(next.Groups[group].NodeIds, groupPlan.Restart, survivorIDs)
 	}
 	slices.Sort(lossyShards)
-	next.PendingRecovery = &wire.PendingRecovery{LossyShards: slices.Compact(lossyShards)}
+	next.PendingRecovery = &wire.PendingRecovery{LossyShards: lossyShards}
 	return plan
 }
 
-// ListRestarts returns the restarts whose source is on the node nodeID.
-func (p *Plan) ListRestarts(nodeID uint32) []*wire.GroupRestart {
-	return slices.DeleteFunc(slices.Clone(p.Restarts), func(restart *wire.GroupRestart) bool { return keyspace.GetNodeID(restart.SourceReplicaId) != nodeID })
-}
-
-// PlanGroup takes the surviving logs of one group, at least one. It reports whether the restart keeps every committed
-// entry, provided that each disk has all that it has acknowledged unless its HasLostState or any Replicated shows otherwise.
-func PlanGroup(logs []*wire.ReplicaLog) (restart *wire.GroupRestart, isLossless bool) {
-	committed := slices.MaxFunc(logs, func(a, b *wire.ReplicaLog) int { return comparePositions(a.Committed, b.Committed) }).Committed
-	// After the loss of a quorum, the log that ends last may be a deposed leader's, and lack an entry that another knows to be committed.
-	candidates := slices.DeleteFunc(slices.Clone(logs), func(log *wire.ReplicaLog) bool { return lacksEntry(log, committed) })
-	source := slices.MaxFunc(candidates, func(a, b *wire.ReplicaLog) int {
-		return cmp.Or(comparePositions(a.Last, b.Last), comparePositions(a.Committed, b.Committed))
-	})
-	restart = &wire.GroupRestart{Group: source.Group, SourceReplicaId: source.ReplicaId}
-	var intactIDs []uint64
-	for _, log := range logs {
-		if log == source || slices.Contains(source.Members, log.ReplicaId) && !lacksEntry(source, log.Committed) {
-			restart.Voters = append(restart.Voters, log.ReplicaId)
-		}
-		isStale := slices.ContainsFunc(logs, func(other *wire.ReplicaLog) bool { return comparePositions(log.Last, other.Replicated) < 0 })
-		if !log.HasLostState && !isStale {
-			intactIDs = append(intactIDs, log.ReplicaId)
+// findLastServedMap returns a map of the last generation in which a shard may have acknowledged a write. A recovery reopens
+// no shard until all of its survivors have started the generation, so a current directory that has yet to do so rules that out.
+func findLastServedMap(newest *wire.ClusterMap, survivors []Survivor) *wire.ClusterMap {
+	served := newest
+	for _, survivor := range survivors {
+		isCurrent := slices.ContainsFunc(survivor.Replicas, func(replica Replica) bool { return replica.IsCurrent && !replica.HasLostState })
+		if isCurrent && survivor.ClusterMap.Generation < served.Generation {
+			served = survivor.ClusterMap
 		}
 	}
-	return restart, !slices.ContainsFunc(source.VoterSets, func(voters *wire.VoterSet) bool {
-		missing := slices.DeleteFunc(slices.Clone(voters.ReplicaIds), func(id uint64) bool { return slices.Contains(intactIDs, id) })
-		return len(missing) > len(voters.ReplicaIds)/2
-	})
+	return served
+}
+
+// ListRestarts returns the restarts whose source is on the node nodeID.
+func (p *Plan) ListRestarts(nodeID uint32) (restarts []*wire.GroupRestart) {
+	for _, group := range p.Groups {
+		if keyspace.GetNodeID(group.Restart.SourceReplicaId) == nodeID {
+			restarts = append(restarts, group.Restart)
+		}
+	}
+	return restarts
 }
 
 // placeGroup returns at most as many nodes as previous has: the source's, those of the other voters, and then the other survivors in previous.
@@ -97,18 +105,4 @@ func placeGroup(previous []uint32, restart *wire.GroupRestart, survivorIDs []uin
 	order := slices.Concat(previous, nodeIDs)
 	slices.SortFunc(nodeIDs, func(a, b uint32) int { return slices.Index(order, a) - slices.Index(order, b) })
 	return &wire.Placement{NodeIds: nodeIDs}
-}
-
-func comparePositions(a, b *wire.LogPosition) int {
-	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
-}
-
-// lacksEntry reports whether log ends before position, or has another entry there. Of a truncated entry, it knows only an upper bound of the term.
-func lacksEntry(log *wire.ReplicaLog, position *wire.LogPosition) bool {
-	for _, start := range slices.Backward(log.TermStarts) {
-		if start.Index <= position.Index {
-			return start.Term != position.Term || position.Index > log.Last.Index
-		}
-	}
-	return position.Term > log.TermStarts[0].Term
 }

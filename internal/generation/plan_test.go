@@ -5,12 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// newLog describes a log of shard 1 with the voters 1, 2 and 3, whose entries from index 1 have terms.
-func newLog(replicaID uint64, commitIndex int, terms ...uint64) *wire.ReplicaLog {
+// newLog describes a trusted log of shard 1 with the voters 1, 2 and 3, whose entries from index 1 have terms.
+func newLog(replicaID uint64, commitIndex int, terms ...uint64) Replica {
 	voters := []uint64{1, 2, 3}
 	log := &wire.ReplicaLog{Group: 1, ReplicaId: replicaID, Members: voters, VoterSets: []*wire.VoterSet{{ReplicaIds: voters}}}
 	for offset, term := range terms {
@@ -21,29 +22,85 @@ func newLog(replicaID uint64, commitIndex int, terms ...uint64) *wire.ReplicaLog
 			log.Committed = log.Last
 		}
 	}
-	return log
+	return Replica{ReplicaLog: log, IsCurrent: true}
 }
 
 func TestSourceHasEveryEntryThatASurvivorKnowsToBeCommitted(t *testing.T) {
-	restart, _ := PlanGroup([]*wire.ReplicaLog{newLog(1, 1, 1, 3), newLog(2, 2, 1, 2)})
+	restart := PlanGroup([]Replica{newLog(1, 1, 1, 3), newLog(2, 2, 1, 2)}).Restart
 	require.EqualValues(t, 2, restart.SourceReplicaId)
 	require.Equal(t, []uint64{1, 2}, restart.Voters)
 }
 
 func TestReplicaWithOtherCommittedEntriesIsNoVoter(t *testing.T) {
-	restart, _ := PlanGroup([]*wire.ReplicaLog{newLog(1, 2, 1, 3), newLog(2, 3, 1, 2, 2)})
+	restart := PlanGroup([]Replica{newLog(1, 2, 1, 3), newLog(2, 3, 1, 2, 2)}).Restart
 	require.Equal(t, []uint64{1}, restart.Voters)
 }
 
 func TestPlanKeepsTheLossyShardsOfAnUnfinishedRecovery(t *testing.T) {
 	clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 1)
-	logs := []*wire.ReplicaLog{newLog(1, 1, 1)}
-	first := NewPlan(clusterMap, 1, []uint32{2, 3}, []uint32{1}, logs).ClusterMap
+	survivors := []Survivor{{NodeID: 1, ClusterMap: clusterMap, Replicas: []Replica{newLog(1, 1, 1)}}}
+	first := NewPlan(clusterMap, 1, []uint32{2, 3}, survivors).ClusterMap
 	require.NoError(t, placement.CheckMap(first))
 	require.Equal(t, []uint32{1}, first.Groups[1].NodeIds)
 
-	logs[0].VoterSets[0].ReplicaIds = []uint64{1}
-	require.Equal(t, []uint32{1}, NewPlan(first, 2, nil, []uint32{1}, logs).ClusterMap.PendingRecovery.LossyShards)
+	survivors[0].Replicas[0].VoterSets[0].ReplicaIds = []uint64{1}
+	require.Equal(t, []uint32{1}, NewPlan(first, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards)
 	first.PendingRecovery = nil
-	require.Empty(t, NewPlan(first, 2, nil, []uint32{1}, logs).ClusterMap.PendingRecovery.LossyShards)
+	require.Empty(t, NewPlan(first, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards)
+}
+
+func TestEachMajorityNeedsACurrentReplica(t *testing.T) {
+	replicas := []Replica{newLog(1, 1, 1), newLog(2, 1, 1), newLog(3, 1, 1)}
+	replicas[2].IsCurrent = false
+	require.True(t, PlanGroup(replicas).IsLossless)
+	replicas[1].IsCurrent = false
+	require.False(t, PlanGroup(replicas).IsLossless)
+	replicas[1].IsCurrent, replicas[1].HasLostState = true, true
+	require.False(t, PlanGroup(replicas).IsLossless, "evidence overrides a confirmation")
+}
+
+// Replica 1 may be a restored leader, whose entries 2 and 3 differ from the acknowledged one.
+func TestSourceOfALosslessPlanIsCurrent(t *testing.T) {
+	replicas := []Replica{newLog(1, 1, 1, 1, 1), newLog(2, 1, 1, 1)}
+	for _, replica := range replicas {
+		replica.VoterSets[0].ReplicaIds = []uint64{1, 2}
+	}
+	replicas[0].IsCurrent = false
+	plan := PlanGroup(replicas)
+	require.True(t, plan.IsLossless)
+	require.EqualValues(t, 2, plan.Restart.SourceReplicaId)
+
+	replicas[0].Committed = replicas[0].Last
+	plan = PlanGroup(replicas)
+	require.False(t, plan.IsLossless, "replica 2 lacks a commit, so it is not current")
+	require.EqualValues(t, 1, plan.Restart.SourceReplicaId)
+}
+
+func TestReadableCopyIsUndamagedAndNeedsNoSnapshot(t *testing.T) {
+	source := newLog(1, 3, 1, 1, 1)
+	source.IsDamaged = true
+	require.False(t, PlanGroup([]Replica{source}).HasReadableCopy)
+	require.True(t, PlanGroup([]Replica{source, newLog(2, 1, 1)}).HasReadableCopy)
+	source.TermStarts = []*wire.LogPosition{{Term: 1, Index: 2}}
+	require.False(t, PlanGroup([]Replica{source, newLog(2, 1, 1)}).HasReadableCopy)
+}
+
+func TestReplicaThatMissedAForcedElectionIsNotStale(t *testing.T) {
+	for term, isStale := range map[uint64]bool{2: true, keyspace.GetFirstTerm(1): false} {
+		replicas := []Replica{newLog(1, 2, 1, term), newLog(2, 1, 1)}
+		replicas[0].Replicated = &wire.LogPosition{Term: term}
+		require.Equal(t, !isStale, PlanGroup(replicas).IsLossless, "term %d", term)
+	}
+}
+
+// Node 1 has the voters {1, 3}. Generation 1 has the nodes 1 and 2, of which the second had no data.
+func TestGenerationThatASurvivorHasNotStartedNeedsNoLog(t *testing.T) {
+	previous := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 1)
+	survivors := []Survivor{{NodeID: 1, ClusterMap: previous, Replicas: []Replica{newLog(1, 1, 1)}}, {NodeID: 2, ClusterMap: previous}}
+	survivors[0].Replicas[0].VoterSets[0].ReplicaIds = []uint64{1, 3}
+	next := NewPlan(previous, 1, []uint32{3}, survivors).ClusterMap
+	survivors[1].ClusterMap = next
+	require.Empty(t, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards)
+	survivors[0].ClusterMap = next
+	require.Equal(t, []uint32{1}, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards, "node 2 may have served, and lost its disk")
 }

@@ -1,7 +1,7 @@
 // Package generation recovers a cluster whose groups cannot elect leaders, by starting a new generation of all groups on the
 // surviving nodes. It performs no I/O and runs on one event loop.
 //
-//  1. Inspect. Every node that is not lost describes its logs. If their plan may lose data, the run ends without a change.
+//  1. Inspect. Every node that is not lost describes its logs. Unless their plan provably loses no data, the run ends without a change.
 //  2. Freeze. Every such node durably promises the generation and stops Raft, so no survivor acknowledges another entry of the
 //     old one. The plan is made again. A node that has restarted since step 1 refuses, and the run withdraws its promises.
 //  3. Start. Each node stores the new map and restarts its groups. It accepts only the run that has its latest promise.
@@ -31,29 +31,6 @@ import (
 // generationsPerSecond converts the operator's clock to a generation.
 const generationsPerSecond = 100
 
-var (
-	// ErrInvalidLostNodes reports that Config.LostNodes names an unknown or running node, or all nodes.
-	ErrInvalidLostNodes = errors.New("invalid --lost")
-	// ErrNodeUnavailable reports that a node which is not lost has not answered.
-	ErrNodeUnavailable = errors.New("every node that is not lost must answer")
-)
-
-// DataLossError reports a loss that Config.AcceptsDataLoss does not cover.
-type DataLossError struct {
-	Shards []keyspace.GroupID
-	// AreClosed means that the other shards are recovered, and that Shards stay closed. Otherwise the run has changed nothing.
-	AreClosed bool
-}
-
-func (e *DataLossError) Error() string {
-	if e.AreClosed {
-		return fmt.Sprintf("all shards serve except %s, whose loss is not accepted; repeat the command with --accept-data-loss to open the rest", clusterstatus.NameGroups(e.Shards))
-	}
-	return fmt.Sprintf("the surviving disks may lack acknowledged writes of %s, so nothing was changed; start a lost node on its current disk, "+
-		"or repeat the command with --accept-data-loss, or with --close-lossy-shards to recover only the others",
-		clusterstatus.NameGroups(e.Shards))
-}
-
 // Config describes one run.
 type Config struct {
 	// GetVersionMismatch is that of transport.Pool. It may be nil.
@@ -63,7 +40,10 @@ type Config struct {
 	// Router must have a cluster map and the rights of an administrator.
 	Router *router.Router
 	// LostNodes holds node IDs or advertised addresses. It may name nodes that are already removed.
-	LostNodes       []string
+	LostNodes []string
+	// CurrentNodes names nodes likewise. The operator confirms that they were neither restored from a copy nor lost in an earlier
+	// recovery, which a replica cannot know from its start until it is trusted. Evidence to the contrary prevails.
+	CurrentNodes    []string
 	AcceptsDataLoss bool
 	// ClosesLossyShards continues after a possible loss, as after one that only the audit finds.
 	ClosesLossyShards bool
@@ -89,14 +69,17 @@ type Run struct {
 	done   func(Result, error) // nil once the run has ended.
 	result Result
 
-	hasInspectedTwice bool // See inspectAgain.
+	hasInspectedTwice bool     // See inspectAgain.
+	confirmedNodeIDs  []uint32 // Of Config.CurrentNodes.
 
-	newestMap     *wire.ClusterMap
-	inspections   map[uint32]inspection // By node ID.
-	damagedShards []keyspace.GroupID    // See listDamagedShards.
-	survivors     []*wire.Node
-	promise       *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
-	settlement    *settlement.Settlement  // nil until all survivors have started the generation.
+	newestMap      *wire.ClusterMap
+	plannedFromMap *wire.ClusterMap      // The newestMap of the latest makePlan.
+	inspections    map[uint32]inspection // By node ID.
+	damagedShards  []keyspace.GroupID    // See listDamagedShards.
+	survivors      []*wire.Node
+	plan           *Plan                   // nil until the start.
+	promise        *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
+	settlement     *settlement.Settlement  // nil until all survivors have started the generation.
 }
 
 // Recover starts a run, which calls done once. It must be called on config.Loop.
@@ -137,23 +120,6 @@ func (r *Run) continueWith(next func()) func(error) {
 	}
 }
 
-// makePlan plans generation from the latest inspections. It fails at a possible loss that the Config does not allow.
-func (r *Run) makePlan(generation uint64) (*Plan, error) {
-	survivors := r.listInitializedSurvivors()
-	if len(survivors) == 0 {
-		return nil, fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
-	}
-	var logs []*wire.ReplicaLog
-	for _, node := range survivors {
-		logs = append(logs, r.inspections[node.Id].Logs...)
-	}
-	plan := NewPlan(r.newestMap, generation, listNodeIDs(r.result.RetiredNodes), listNodeIDs(survivors), logs)
-	if r.result.LossyShards = plan.ClusterMap.PendingRecovery.LossyShards; len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
-		return nil, &DataLossError{Shards: r.result.LossyShards}
-	}
-	return plan, nil
-}
-
 func (r *Run) checkPlan() {
 	status := r.assembleStatus()
 	r.damagedShards = listDamagedShards(status)
@@ -170,12 +136,13 @@ func (r *Run) checkPlan() {
 	case err != nil || r.config.IsDryRun:
 		r.finish(err)
 	default:
-		r.promise = &wire.GenerationPromise{Generation: generation, RunId: r.config.Loop.Rand().Uint64()}
+		r.promise = &wire.GenerationPromise{Generation: generation, RunId: r.config.Loop.Rand().Uint64() | 1}
 		r.freeze()
 	}
 }
 
-// inspectAgain confirms a possible loss. The groups still run, so a log appears stale if a slower node has described a later fence.
+// inspectAgain confirms a possible loss. The groups still run, so a log appears stale if a slower node has described a later fence
+// or commit. The second plan therefore compares its logs with the positions of the first inspection, all of which precede them.
 // A restart in between voids the plan, because it may have erased the evidence.
 func (r *Run) inspectAgain() {
 	inspections, survivors, result := r.inspections, r.survivors, r.result
@@ -187,10 +154,25 @@ func (r *Run) inspectAgain() {
 		if slices.ContainsFunc(survivors, hasRestarted) {
 			r.finish(fmt.Errorf("the plan is void: a node has restarted since the disks appeared to lack acknowledged writes of %s; "+
 				"nothing was changed; name any node that runs on an old copy in --lost, and repeat the command", clusterstatus.NameGroups(result.LossyShards)))
-		} else {
-			r.checkPlan()
+			return
 		}
+		for _, node := range survivors {
+			copyPositions(r.inspections[node.Id].GetLogs(), inspections[node.Id].GetLogs())
+		}
+		r.checkPlan()
 	}))
+}
+
+// copyPositions gives each of logs the committed and the replicated position of its earlier description, if it has one.
+func copyPositions(logs, earlierLogs []*wire.ReplicaLog) {
+	for _, log := range logs {
+		index := slices.IndexFunc(earlierLogs, func(earlier *wire.ReplicaLog) bool {
+			return earlier.Group == log.Group && earlier.ReplicaId == log.ReplicaId
+		})
+		if index >= 0 {
+			log.Committed, log.Replicated = earlierLogs[index].Committed, earlierLogs[index].Replicated
+		}
+	}
 }
 
 func (r *Run) freeze() {
@@ -224,7 +206,7 @@ func (r *Run) withdraw(cause error) {
 }
 
 func (r *Run) start(plan *Plan) {
-	r.result.Generation, r.survivors = r.promise.Generation, r.listInitializedSurvivors()
+	r.plan, r.result.Generation, r.survivors = plan, r.promise.Generation, r.listInitializedSurvivors()
 	r.callSurvivors(func(node *wire.Node) *wire.RecoveryRequest {
 		start := &wire.StartGenerationRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, ClusterMap: plan.ClusterMap, Restarts: plan.ListRestarts(node.Id)}
 		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Start{Start: start}}

@@ -40,7 +40,9 @@ func (r *Run) audit() {
 
 // handleAudit stores the report of a loss before the settlement, which erases its evidence.
 func (r *Run) handleAudit(audit *wire.AuditReport) {
-	r.result.LossyShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.result.LossyShards, audit.StaleShards))))
+	suspectShards := r.listSuspectShards(audit.StaleShards)
+	r.settlement.AddLossyShards(suspectShards)
+	r.result.LossyShards = mergeShards(r.result.LossyShards, suspectShards, audit.StaleShards)
 	if len(r.result.LossyShards) == 0 {
 		r.openAllShards()
 		return
@@ -49,23 +51,48 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 	r.result.Loss.IsIncomplete = audit.IsIncomplete
 	for _, shard := range r.result.LossyShards {
 		loss := &wire.ShardLoss{Shard: shard, IsProven: slices.Contains(audit.StaleShards, shard), LostAfterTs: audit.LostAfterTs[shard-1]}
+		if !r.plan.Groups[shard].HasReadableCopy {
+			loss.LostAfterTs = 0 // A damaged table may hold a commit of any age.
+		}
 		r.result.Loss.Shards = append(r.result.Loss.Shards, loss)
 	}
 	if r.config.AcceptsDataLoss {
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_AddLoss{AddLoss: r.result.Loss}}, r.openAllShards)
 		return
 	}
-	r.settlement.Settle(r.result.LossyShards, r.continueAfter("settle", func() { r.finish(&DataLossError{Shards: r.result.LossyShards, AreClosed: true}) }))
+	if len(suspectShards) == 0 {
+		r.openLosslessShards()
+		return
+	}
+	// In a later run, the replicas of these shards are trusted, so only the map can keep them closed.
+	r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_AddLossyShards{AddLossyShards: &wire.ShardList{Shards: suspectShards}}}, r.openLosslessShards)
+}
+
+func (r *Run) openLosslessShards() {
+	r.settle(r.result.LossyShards, func() {
+		r.finish(&DataLossError{Shards: r.result.LossyShards, UnreadableShards: r.plan.UnreadableShards, AreClosed: true})
+	})
+}
+
+// settle reopens all shards but closed and the damaged ones. The oracle serves no application until it knows not to wait for the latter.
+func (r *Run) settle(closed []keyspace.GroupID, next func()) {
+	r.settlement.Settle(closed, r.continueAfter("settle", func() {
+		if len(r.damagedShards) == 0 {
+			next()
+		} else {
+			r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_SkipShards{SkipShards: &wire.ShardList{Shards: r.damagedShards}}}, next)
+		}
+	}))
 }
 
 func (r *Run) openAllShards() {
-	r.settlement.Settle(nil, r.continueAfter("settle", func() {
+	r.settle(nil, func() {
 		if len(r.damagedShards) > 0 {
 			r.finish(fmt.Errorf("the other shards serve, but damaged tables keep %s closed; wait until `primakv status` shows a leader there", clusterstatus.NameGroups(r.damagedShards)))
 			return
 		}
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, func() { r.finish(nil) })
-	}))
+	})
 }
 
 // continueAfter is continueWith for a step of the settlement.

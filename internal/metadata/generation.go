@@ -50,6 +50,20 @@ func (l *leader) updateRecovery(update *wire.RecoveryUpdate) *wire.Error {
 		if isPending && !isStored {
 			l.proposeLosses(append(slices.Clone(l.latestLosses), change.AddLoss))
 		}
+	case *wire.RecoveryUpdate_AddLossyShards:
+		shards := change.AddLossyShards.GetShards()
+		if !isPending || slices.ContainsFunc(shards, func(shard keyspace.GroupID) bool {
+			return shard == keyspace.MetadataGroup || int(shard) >= len(l.latestMap.Groups)
+		}) {
+			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "generation %d has no unfinished recovery of the shards %v", update.Generation, shards)
+		}
+		l.editMap(func(next *wire.ClusterMap) {
+			next.PendingRecovery = &wire.PendingRecovery{LossyShards: slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.PendingRecovery.LossyShards, shards))))}
+		})
+	case *wire.RecoveryUpdate_SkipShards:
+		if l.removeFromRestoreCheck(change.SkipShards.GetShards()...); !l.isRestoreChecked() {
+			return newRestoreCheckError()
+		}
 	case *wire.RecoveryUpdate_Finish:
 		if !l.isRestoreChecked() {
 			return newRestoreCheckError()

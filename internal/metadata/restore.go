@@ -16,6 +16,7 @@ const maxRunIDSize = 256
 
 // restoreUpdates is the unreplicated part of the restore state during one term.
 type restoreUpdates struct {
+	check           restoreCheck
 	proposedVersion uint64     // 0 until the term's first proposal.
 	proposedFirstTS uint64     // That of proposedVersion.
 	calls           []rpc.Call // Each waits until the leadership is confirmed and proposedVersion is committed.

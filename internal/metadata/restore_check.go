@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -19,6 +21,12 @@ const (
 	restoreCheckRetryDelay = 100 * time.Millisecond
 )
 
+// restoreCheck is the progress of a leader's check.
+type restoreCheck struct {
+	pendingShards map[keyspace.GroupID]struct{}
+	latest        *wire.FenceResponse // The latest load and end among the responses.
+}
+
 // isRestoreChecked reports whether the committed restore state is valid in this generation.
 func (l *leader) isRestoreChecked() bool {
 	return l.state.RestoreCheckedGeneration >= l.latestMap.Generation
@@ -33,10 +41,11 @@ func (l *leader) startRestoreCheck() {
 	if l.isRestoreChecked() {
 		return
 	}
-	latest, pendingCount := new(wire.FenceResponse), len(l.latestMap.Groups)-1
+	latest := new(wire.FenceResponse)
+	l.restore.check = restoreCheck{pendingShards: map[keyspace.GroupID]struct{}{}, latest: latest}
 	var askShard func(keyspace.GroupID, time.Duration)
 	askShard = func(shard keyspace.GroupID, timeout time.Duration) {
-		if !l.isCurrent() {
+		if _, isPending := l.restore.check.pendingShards[shard]; !isPending || !l.isCurrent() {
 			return
 		}
 		body := &wire.Request_Fence{Fence: &wire.FenceRequest{Ts: 1}} // No transaction starts below it.
@@ -53,13 +62,29 @@ func (l *leader) startRestoreCheck() {
 			if latest.RestoreEnd = max(latest.RestoreEnd, fence.RestoreEnd); fence.RestoreLoad > latest.RestoreLoad {
 				latest.RestoreLoad, latest.RestoreChecksum = fence.RestoreLoad, fence.RestoreChecksum
 			}
-			if pendingCount--; pendingCount == 0 {
-				l.completeRestoreCheck(latest)
-			}
+			l.removeFromRestoreCheck(shard)
 		})
 	}
 	for shard := keyspace.MetadataGroup + 1; int(shard) < len(l.latestMap.Groups); shard++ {
+		l.restore.check.pendingShards[shard] = struct{}{}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(l.restore.check.pendingShards)) {
 		askShard(shard, minRestoreCheckTimeout)
+	}
+}
+
+// removeFromRestoreCheck takes shards that have answered, or that stay closed in this generation. Skipping those is safe: any
+// shard that has lost no entry shows an unfinished load, and the generation that reopens them repeats the check.
+func (l *leader) removeFromRestoreCheck(shards ...keyspace.GroupID) {
+	check := &l.restore.check
+	if len(check.pendingShards) == 0 {
+		return
+	}
+	for _, shard := range shards {
+		delete(check.pendingShards, shard)
+	}
+	if len(check.pendingShards) == 0 {
+		l.completeRestoreCheck(check.latest)
 	}
 }
 

@@ -24,10 +24,10 @@ func (c *testCluster) kill(ids ...uint32) {
 }
 
 // recoverRunningNodes starts a generation on the nodes that run and are not isolated, and reports whether the plan of group 0 is
-// lossless. It keeps the placements, and wipes the stopped nodes, which then stand for their replacements.
+// lossless if the operator confirms those nodes. It keeps the placements, and wipes the stopped nodes, which then stand for their replacements.
 func (c *testCluster) recoverRunningNodes() (isLossless bool) {
 	var survivorIDs []uint32
-	var logs []*wire.ReplicaLog
+	var survivors []generation.Survivor
 	for _, node := range c.nodes {
 		if node.process == nil {
 			c.wipe(node.id)
@@ -38,17 +38,22 @@ func (c *testCluster) recoverRunningNodes() (isLossless bool) {
 	}
 	for _, id := range survivorIDs {
 		isDescribed := false
-		c.getNode(id).process.host.DescribeLogs(func(nodeLogs []*wire.ReplicaLog) { logs, isDescribed = append(logs, nodeLogs...), true })
+		c.getNode(id).process.host.DescribeLogs(func(logs []*wire.ReplicaLog) {
+			survivor := generation.Survivor{NodeID: id, ClusterMap: c.clusterMap}
+			for _, log := range logs {
+				survivor.Replicas = append(survivor.Replicas, generation.Replica{ReplicaLog: log, IsCurrent: true})
+			}
+			survivors, isDescribed = append(survivors, survivor), true
+		})
 		c.waitUntil(time.Minute, func() bool { return isDescribed })
 	}
-	plan := generation.NewPlan(c.clusterMap, c.clusterMap.Generation+1, nil, survivorIDs, logs)
+	plan := generation.NewPlan(c.clusterMap, c.clusterMap.Generation+1, nil, survivors)
 	plan.ClusterMap.Groups, c.clusterMap = c.clusterMap.Groups, plan.ClusterMap
 	for _, id := range survivorIDs {
 		c.getNode(id).process.host.StartGeneration(c.clusterMap, plan.ListRestarts(id))
 	}
 	c.Advance(0)
-	_, isLossless = generation.PlanGroup(slices.DeleteFunc(logs, func(log *wire.ReplicaLog) bool { return log.Group != 0 }))
-	return isLossless
+	return plan.Groups[0].IsLossless
 }
 
 // discardValuesAfter accepts the loss of all but the first count values of group 0.

@@ -25,12 +25,18 @@ type recoveryRun struct {
 	isDone bool
 }
 
-func (c *cluster) startRecovery(config generation.Config, lostNumbers ...int) *recoveryRun {
+// getClientMap first gives a client without a map that of a running node.
+func (c *cluster) getClientMap() *wire.ClusterMap {
 	for number := 1; number <= len(c.processes); number++ {
 		if p := c.getNode(number); p != nil && !p.isStopped && c.client.ClusterMap() == nil {
 			c.client.SetClusterMap(p.ClusterMap())
 		}
 	}
+	return c.client.ClusterMap()
+}
+
+func (c *cluster) startRecovery(config generation.Config, lostNumbers ...int) *recoveryRun {
+	c.client.SetClusterMap(c.getClientMap())
 	for _, number := range lostNumbers {
 		config.LostNodes = append(config.LostNodes, getAddress(number))
 	}
@@ -49,15 +55,23 @@ func (c *cluster) finishRecovery(run *recoveryRun) (generation.Result, error) {
 	return run.result, run.err
 }
 
+// confirmAllNodes returns config with every node of the client's map as current, so that only evidence counts against a disk.
+func (c *cluster) confirmAllNodes(config generation.Config) generation.Config {
+	for _, node := range c.getClientMap().Nodes {
+		config.CurrentNodes = append(config.CurrentNodes, fmt.Sprint(node.Id))
+	}
+	return config
+}
+
 func (c *cluster) tryRecover(lostNumbers ...int) error {
 	c.t.Helper()
-	_, err := c.finishRecovery(c.startRecovery(generation.Config{}, lostNumbers...))
+	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), lostNumbers...))
 	return err
 }
 
 func (c *cluster) recoverWithLoss(lostNumbers ...int) generation.Result {
 	c.t.Helper()
-	result, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true}, lostNumbers...))
+	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{AcceptsDataLoss: true}), lostNumbers...))
 	require.NoError(c.t, err)
 	return result
 }
@@ -133,7 +147,7 @@ func TestLosslessRecoverContinuesFromTheLongestLog(t *testing.T) {
 	c.restartNode(1)
 	c.restartNode(2)
 	c.scheduler.Advance(10 * time.Second)
-	result, err := c.finishRecovery(c.startRecovery(generation.Config{IsDryRun: true}, 3))
+	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{IsDryRun: true}), 3))
 	require.NoError(t, err)
 	require.Len(t, result.RetiredNodes, 1)
 	require.Nil(t, c.getStatus())
@@ -383,7 +397,7 @@ func TestRecoverIsRepeatableAfterAFailureAtAnyStep(t *testing.T) {
 				c := startClusterWithLaggingNode(t)
 				c.restartNode(1)
 				c.restartNode(2)
-				run := c.startRecovery(generation.Config{}, 3)
+				run := c.startRecovery(c.confirmAllNodes(generation.Config{}), 3)
 				c.scheduler.Advance(delay)
 				isDone = run.isDone
 				interrupt(c, run)
@@ -479,7 +493,7 @@ func TestOtherShardsAreRecoveredWhileALossyOneStaysClosed(t *testing.T) {
 		c.stopNode(number)
 	}
 	c.restartNode(int(others[1]))
-	_, err := c.finishRecovery(c.startRecovery(generation.Config{ClosesLossyShards: true}, lost...))
+	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{ClosesLossyShards: true}), lost...))
 	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, err)
 	require.NotNil(t, c.prewriteValue(1, c.getTimestamp(), "refused", 1))
 	c.requireRefusal([]keyspace.GroupID{1})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
@@ -64,6 +65,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
 		report.Health, report.ProcessId = host.GetHealth(), n.getProcessID()
 		report.Generation, report.IsFrozen = n.ClusterMap().Generation, len(n.identity.record.Promises) > 0
+		report.IsRetired = slices.ContainsFunc(n.identity.record.Promises, generation.IsRetirement)
 		report.Version = n.describeVersion()
 		report.Disk = n.config.GetDiskSpace()
 		reportsByGroup := map[keyspace.GroupID]*wire.ShardReport{}

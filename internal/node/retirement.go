@@ -91,8 +91,8 @@ func (n *Node) retireIfExcluded(clusterMap *wire.ClusterMap) {
 // survivor. Only a recovery of this directory supersedes that promise.
 func (n *Node) retireDirectory() {
 	promises, clusterMap := n.identity.record.Promises, n.identity.record.ClusterMap
-	if len(promises) == 0 {
-		promises = []*wire.GenerationPromise{{Generation: clusterMap.Generation}}
+	if !slices.ContainsFunc(promises, generation.IsRetirement) {
+		promises = slices.Concat([]*wire.GenerationPromise{{Generation: clusterMap.Generation}}, promises)
 	}
 	n.savePromises(promises, clusterMap, func() {
 		n.config.OnFailure(fmt.Errorf("%w: `primakv recover` has continued cluster %s without it; it keeps its data, which may include writes that the cluster has lost; "+

@@ -124,21 +124,3 @@ func TestLostMajorityThatReachesNoSurvivorServesNothing(t *testing.T) {
 	}
 	knownbug.Expect(t, violation)
 }
-
-// Only the dead node 3 has the latest value. Node 2 has rebooted on a copy that has everything that node 1 knows of it.
-func TestRecoverDetectsACopyThatIsNewerThanTheOtherSurvivor(t *testing.T) {
-	c := startCluster(t, 3, 1, Config{})
-	c.stopNode(1)
-	c.writeValue("old")
-	staleCopy := c.copyDisk(2)
-	c.writeValue("new")
-	c.stopNode(2)
-	c.stopNode(3)
-	c.restartNode(1)
-	require.NoError(t, c.startNode(2, staleCopy))
-	var violation error
-	if c.tryRecover(3) == nil && c.readValue() == "old" {
-		violation = errors.New("recover has succeeded, and an acknowledged write is lost")
-	}
-	knownbug.Expect(t, violation)
-}

@@ -25,7 +25,7 @@ const (
 func (m *modelSearch) findUnsafePlan(s *modelState) string {
 	for survivors := 1; survivors < 1<<maxModelReplicas; survivors++ {
 		for _, knowsCommits := range []bool{false, true} {
-			var logs []*wire.ReplicaLog
+			var logs []generation.Replica
 			usable := 0
 			for id := range s.replicas {
 				if r := &s.replicas[id]; survivors>>id&1 != 0 && r.membership != 0 && !r.isEmpty {
@@ -43,18 +43,18 @@ func (m *modelSearch) findUnsafePlan(s *modelState) string {
 	return ""
 }
 
-func (s *modelState) checkPlan(logs []*wire.ReplicaLog) string {
-	restart, isLossless := generation.PlanGroup(logs)
-	last := s.replicas[restart.SourceReplicaId-1].last
+func (s *modelState) checkPlan(logs []generation.Replica) string {
+	plan := generation.PlanGroup(logs)
+	last := s.replicas[plan.Restart.SourceReplicaId-1].last
 	isKept := func(entry logPosition) bool {
 		return entry.index <= last.index && s.getPrefix(last, entry.index) == entry
 	}
 	for term := range s.terms {
-		if t := &s.terms[term]; isLossless && t.lastIndex != 0 && !isKept(t.getPosition(t.commit)) {
+		if t := &s.terms[term]; plan.IsLossless && t.lastIndex != 0 && !isKept(t.getPosition(t.commit)) {
 			return fmt.Sprintf("a lossless plan discards index %d, which was committed in term %d", t.commit, term)
 		}
 	}
-	if slices.ContainsFunc(logs, func(log *wire.ReplicaLog) bool {
+	if slices.ContainsFunc(logs, func(log generation.Replica) bool {
 		return !isKept(logPosition{uint8(log.Committed.Term), uint8(log.Committed.Index)})
 	}) {
 		return "the plan discards an entry that a survivor knows to be committed"
@@ -63,12 +63,12 @@ func (s *modelState) checkPlan(logs []*wire.ReplicaLog) string {
 }
 
 // describeLog restates the function of package multiraft, with the lowest or the highest commit index that the replica id may have.
-func (m *modelSearch) describeLog(s *modelState, id int, knowsCommits bool) *wire.ReplicaLog {
+func (m *modelSearch) describeLog(s *modelState, id int, knowsCommits bool) generation.Replica {
 	r := &s.replicas[id]
 	encode := func(p logPosition) *wire.LogPosition {
 		return &wire.LogPosition{Term: uint64(p.term), Index: uint64(p.index)}
 	}
-	log := &wire.ReplicaLog{ReplicaId: uint64(id + 1), Last: encode(r.last), HasLostState: r.isLost && m.mutant != planCountsAStaleDisk}
+	log := &wire.ReplicaLog{ReplicaId: uint64(id + 1), Last: encode(r.last)}
 	committed := s.getCommitted(r.last)
 	for index := uint8(1); index <= r.last.index; index++ {
 		entry := s.getPrefix(r.last, index)
@@ -95,7 +95,7 @@ func (m *modelSearch) describeLog(s *modelState, id int, knowsCommits bool) *wir
 		}
 		log.VoterSets = append(log.VoterSets, voters)
 	}
-	return log
+	return generation.Replica{ReplicaLog: log, IsCurrent: !r.isRecovering || m.mutant == planCountsAStaleDisk}
 }
 
 func TestModelWithRecover(t *testing.T) {

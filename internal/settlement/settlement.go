@@ -79,6 +79,11 @@ func (s *Settlement) isLossy(shard keyspace.GroupID) bool {
 	return s.isStale[shard] || slices.Contains(s.config.LossyShards, shard)
 }
 
+// AddLossyShards extends Config.LossyShards. It must precede Settle.
+func (s *Settlement) AddLossyShards(shards []keyspace.GroupID) {
+	s.config.LossyShards = slices.Concat(s.config.LossyShards, shards)
+}
+
 // Audit reports what reopening all shards would lose, and changes nothing. It passes every partly applied
 // transaction that it can identify to visit, in ascending order of start timestamp. visit may be nil.
 func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditReport, *wire.Error)) {

@@ -52,7 +52,7 @@ func TestRecover(t *testing.T) {
 	restarted.stop(syscall.SIGKILL)
 	restarted.simulateReboot()
 	restarted.start(c.getEndpoints())
-	c.requireRecoverExitCode(0, "--lost", dead.address)
+	c.requireRecoverExitCode(0, "--lost", dead.address, "--confirm-current", restarted.address)
 	if result := c.run("get", "key", "--timeout", "100s"); result.stdout != "value" {
 		t.Errorf("get returned %+v, expected %q", result, "value")
 	}
@@ -105,7 +105,7 @@ func (f *faultInjector) recoverRebootedNode() {
 	rebooted.stop(syscall.SIGKILL)
 	rebooted.simulateReboot()
 	rebooted.start(f.getEndpoints())
-	f.requireRecoverExitCode(0, "--lost", dead.address)
+	f.requireRecoverExitCode(0, "--lost", dead.address, "--confirm-current", strings.Join(f.getEndpoints(), ","))
 	f.sleepForOutage()
 	f.returnRetiredNode(dead)
 }

@@ -145,7 +145,7 @@ func (d *diskLoss) recoverWithPeerDown() error {
 		return err
 	}
 	start, address := readClock(), d.Endpoints[d.target]
-	output, err := runCommand(d.ctx, d.nodeExecutable, "recover", "--lost", d.Endpoints[d.peer], "--endpoints", address)
+	output, err := runCommand(d.ctx, d.nodeExecutable, "recover", "--lost", d.Endpoints[d.peer], "--confirm-current", address, "--endpoints", address)
 	d.logger.Print(output)
 	if err == nil {
 		err = d.writeToAllShards()

@@ -58,13 +58,17 @@ func TestRecoverAfterOverlappingFailures(t *testing.T) {
 	require.NoError(t, cluster.Kill(1))
 	require.NoError(t, os.RemoveAll(runtimeDirectory)) // As a reboot does.
 	require.NoError(t, cluster.Restart(1))
-	require.Equal(t, exitUnavailable, waitForStatus(t, cli, "`primakv recover --lost "+address+"`").exitCode)
+	restarted := cluster.Endpoints()[1]
+	require.Equal(t, exitUnavailable, waitForStatus(t, cli, "`primakv recover --lost "+address+" --confirm-current "+restarted+"`").exitCode)
 
 	cli.requireFailure(exitUsage, `no node with address or ID "9"`, "recover", "--lost", "1,9")
-	require.Contains(t, cli.requireSuccess("recover", "--lost", "1", "--dry-run"), "can be recovered")
+	cli.requireFailure(exitUsage, `no node with address or ID "9"`, "recover", "--lost", "1", "--confirm-current", "9")
+	refusal := cli.requireFailure(exitUsage, "--confirm-current "+restarted, "recover", "--lost", "1", "--json")
+	require.Contains(t, refusal.stdout, `"unconfirmed_nodes":["`+restarted+`"]`)
+	require.Contains(t, cli.requireSuccess("recover", "--lost", "1", "--confirm-current", "2", "--dry-run"), "can be recovered")
 	cli.requireFailure(exitUnavailable, "", "put", "refused", "value", "--timeout", "1s")
 
-	require.Contains(t, cli.requireSuccess("recover", "--lost", address), "no acknowledged write is lost")
+	require.Contains(t, cli.requireSuccess("recover", "--lost", address, "--confirm-current", restarted), "no acknowledged write is lost")
 	require.Equal(t, expected, cli.requireSuccess("scan"))
 }
 

@@ -220,10 +220,14 @@ func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
 		return failure
 	}
 
+	damaged := []keyspace.GroupID{1}
 	_, err := s.recoverCluster(generation.Config{}, s.machines[0])
+	require.Equal(t, &generation.DataLossError{Shards: damaged, UnreadableShards: damaged}, err, "the lost node may have the only good copy")
+	_, err = s.recoverCluster(generation.Config{ClosesLossyShards: true}, s.machines[0])
 	require.Nil(t, pingShard(2), "recover: %v", err)
+	require.NotZero(t, s.requestTimestamp(), "recover: %v", err)
 	require.NotNil(t, pingShard(1))
-	require.ErrorContains(t, err, "damaged tables keep shard 1 closed")
+	require.Equal(t, &generation.DataLossError{Shards: damaged, UnreadableShards: damaged, AreClosed: true}, err)
 
 	for _, c := range checkpoints {
 		c.machine.disk.engine.EndCorruption(c.space)

@@ -71,6 +71,7 @@ func (s *simulation) setNodeState(change *wire.SetNodeStateRequest, done func())
 }
 
 // recoverCluster runs `primakv recover --lost` with the options in config. It omits a lost machine that no other knows.
+// The operator confirms that no node runs on an old copy.
 func (s *simulation) recoverCluster(config generation.Config, lost ...*machine) (result generation.Result, err error) {
 	s.coverage["recover"]++
 	s.runUntilDone(func(done func()) {
@@ -85,6 +86,7 @@ func (s *simulation) recoverCluster(config generation.Config, lost ...*machine) 
 				config.LostNodes = append(config.LostNodes, m.address)
 			}
 		}
+		config.CurrentNodes = listAddresses(config.Router.ClusterMap())
 		s.logf("recover --lost %v", config.LostNodes)
 		run := generation.Recover(config, func(final generation.Result, finalErr error) {
 			result, err = final, finalErr
@@ -93,4 +95,11 @@ func (s *simulation) recoverCluster(config generation.Config, lost ...*machine) 
 		s.operator.After(recoveryTimeout-time.Second, func() { run.Cancel(context.DeadlineExceeded) })
 	})
 	return result, err
+}
+
+func listAddresses(clusterMap *wire.ClusterMap) (addresses []string) {
+	for _, node := range clusterMap.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
 }

@@ -44,6 +44,7 @@ func (r *recoverCommand) startRun() {
 			config.LostNodes = append(config.LostNodes, m.address)
 		}
 	}
+	config.CurrentNodes = listAddresses(c.router.ClusterMap()) // No node runs on an old copy beside a lost machine.
 	endRun := func(result generation.Result, err error) {
 		s.logf("recover --lost %v: %+v, %v", config.LostNodes, result, err)
 		c.kill(true)
@@ -51,7 +52,9 @@ func (r *recoverCommand) startRun() {
 		if r.lastErr = err; err == nil {
 			s.coverage["recover: succeeded"]++
 			r.result = &result
-		} else if !errors.As(err, new(*generation.DataLossError)) {
+		} else if !isLossRefused(err) {
+			// Damaged replicas may need a new generation, in which they can elect a leader and combine their copies.
+			r.config.ClosesLossyShards = r.config.ClosesLossyShards || errors.As(err, new(*generation.DataLossError))
 			s.coverage["recover: failed or was killed"]++
 			// A damaged shard needs seconds for its repair, which each run interrupts.
 			s.scheduler.After(drawDuration(s.scheduler.Rand(), recoverDelay>>s.scheduler.Rand().IntN(6)), r.startRun)
@@ -63,7 +66,13 @@ func (r *recoverCommand) startRun() {
 
 // isRunning is false once a run has succeeded or refused a loss. r may be nil.
 func (r *recoverCommand) isRunning() bool {
-	return r != nil && r.result == nil && !errors.As(r.lastErr, new(*generation.DataLossError))
+	return r != nil && r.result == nil && !isLossRefused(r.lastErr)
+}
+
+// isLossRefused reports whether err names a possible loss that no repair of damaged tables can end.
+func isLossRefused(err error) bool {
+	var loss *generation.DataLossError
+	return errors.As(err, &loss) && !slices.Equal(loss.Shards, loss.UnreadableShards)
 }
 
 // wait returns the error of the last run.

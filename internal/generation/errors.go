@@ -1,0 +1,46 @@
+package generation
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/keyspace"
+)
+
+var (
+	// ErrInvalidLostNodes reports that Config.LostNodes names an unknown or running node, or all nodes.
+	ErrInvalidLostNodes = errors.New("invalid --lost")
+	// ErrInvalidCurrentNodes reports that Config.CurrentNodes names an unknown node.
+	ErrInvalidCurrentNodes = errors.New("invalid --confirm-current")
+	// ErrNodeUnavailable reports that a node which is not lost has not answered.
+	ErrNodeUnavailable = errors.New("every node that is not lost must answer")
+)
+
+// DataLossError reports a loss that Config.AcceptsDataLoss does not cover.
+type DataLossError struct {
+	Shards []keyspace.GroupID
+	// UnreadableShards are those of Shards whose only fault is that no undamaged replica is current.
+	UnreadableShards []keyspace.GroupID
+	// UnconfirmedNodes holds the addresses that Config.CurrentNodes lacks for a proof of some of Shards.
+	UnconfirmedNodes []string
+	// AreClosed means that the other shards are recovered, and that Shards stay closed. Otherwise the run has changed nothing.
+	AreClosed bool
+}
+
+func (e *DataLossError) Error() string {
+	var advice string
+	if len(e.UnreadableShards) > 0 {
+		advice = fmt.Sprintf("every current copy of %s has damaged tables, so check the disks, and repeat the command after a repair; ", clusterstatus.NameGroups(e.UnreadableShards))
+	}
+	if e.AreClosed {
+		return fmt.Sprintf("all shards serve except %s, whose loss is not accepted; %srepeat the command with --accept-data-loss to open the rest", clusterstatus.NameGroups(e.Shards), advice)
+	}
+	if len(e.UnconfirmedNodes) > 0 {
+		advice += fmt.Sprintf("the disks of %s cannot be verified after a restart or a pause: if %s, add --confirm-current %s; ",
+			strings.Join(e.UnconfirmedNodes, ", "), clusterstatus.ConfirmationCondition, strings.Join(e.UnconfirmedNodes, ","))
+	}
+	return fmt.Sprintf("the surviving disks may lack acknowledged writes of %s, so nothing was changed; %sstart a lost node on its current disk, "+
+		"or repeat the command with --accept-data-loss, or with --close-lossy-shards to recover only the others", clusterstatus.NameGroups(e.Shards), advice)
+}

@@ -1,0 +1,111 @@
+package generation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// Replica is a surviving replica that has data.
+type Replica struct {
+	*wire.ReplicaLog
+	// IsCurrent means that the replica is trusted, or that the operator has confirmed its node. Evidence of a lost state overrides it.
+	IsCurrent bool
+	IsDamaged bool
+}
+
+// GroupPlan is the restart of one group.
+type GroupPlan struct {
+	Restart *wire.GroupRestart
+	// IsLossless means that the source has every committed entry of its generation: each majority has a member of Intact.
+	IsLossless bool
+	// HasReadableCopy means that a voter is undamaged, and needs no snapshot from the source.
+	HasReadableCopy bool
+	Source          Replica
+	// Intact holds the replicas that are proven to have all that they have acknowledged.
+	Intact []Replica
+}
+
+// PlanGroup takes the surviving replicas of one group, at least one.
+func PlanGroup(replicas []Replica) GroupPlan {
+	plan := GroupPlan{Intact: slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool { return !replica.IsCurrent || isStale(replica, replicas) })}
+	committed := slices.MaxFunc(replicas, func(a, b Replica) int { return comparePositions(a.Committed, b.Committed) }).Committed
+	// Only an intact log is the source of a lossless plan. Another may be a restored leader's, with different entries under the same
+	// terms and indexes. If it knows of a commit that all intact logs lack, one of those is not what it was confirmed to be.
+	if source, isFound := chooseSource(plan.Intact, committed); isFound && plan.intersectsMajorities(source.VoterSets) {
+		plan.Source, plan.IsLossless = source, true
+	} else {
+		plan.Source, _ = chooseSource(replicas, committed)
+	}
+	plan.Restart = &wire.GroupRestart{Group: plan.Source.Group, SourceReplicaId: plan.Source.ReplicaId}
+	for _, replica := range replicas {
+		if replica == plan.Source || slices.Contains(plan.Source.Members, replica.ReplicaId) && !lacksEntry(plan.Source.ReplicaLog, replica.Committed) {
+			plan.Restart.Voters = append(plan.Restart.Voters, replica.ReplicaId)
+			plan.HasReadableCopy = plan.HasReadableCopy || !replica.IsDamaged && !plan.needsSnapshot(replica)
+		}
+	}
+	return plan
+}
+
+// chooseSource returns the most recent of replicas that has the entry at committed. After the loss of a quorum, the log that
+// ends last may be a deposed leader's, and lack it.
+func chooseSource(replicas []Replica, committed *wire.LogPosition) (source Replica, isFound bool) {
+	candidates := slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool { return lacksEntry(replica.ReplicaLog, committed) })
+	if len(candidates) == 0 {
+		return Replica{}, false
+	}
+	return slices.MaxFunc(candidates, func(a, b Replica) int {
+		return cmp.Or(comparePositions(a.Last, b.Last), comparePositions(a.Committed, b.Committed))
+	}), true
+}
+
+func (p GroupPlan) intersectsMajorities(voterSets []*wire.VoterSet) bool {
+	return !slices.ContainsFunc(voterSets, func(voters *wire.VoterSet) bool {
+		missing := slices.DeleteFunc(slices.Clone(voters.ReplicaIds), func(id uint64) bool {
+			return slices.ContainsFunc(p.Intact, func(replica Replica) bool { return replica.ReplicaId == id })
+		})
+		return len(missing) > len(voters.ReplicaIds)/2
+	})
+}
+
+// coversGeneration reports whether the source also has every entry that was committed in the generation of clusterMap.
+// A recovery sets the voters without their acknowledgement, so a log of an earlier generation shows nothing about their
+// majorities. But if every node of the placement is intact and no log has that generation, its source has never started it.
+func (p GroupPlan) coversGeneration(clusterMap *wire.ClusterMap) bool {
+	if keyspace.GetGeneration(p.Source.Last.Term) >= clusterMap.Generation {
+		return true
+	}
+	return !slices.ContainsFunc(clusterMap.Groups[p.Source.Group].NodeIds, func(nodeID uint32) bool {
+		return !slices.ContainsFunc(p.Intact, func(replica Replica) bool { return keyspace.GetNodeID(replica.ReplicaId) == nodeID })
+	})
+}
+
+// needsSnapshot reports whether the source has truncated an entry that replica lacks.
+func (p GroupPlan) needsSnapshot(replica Replica) bool {
+	return lacksEntry(replica.ReplicaLog, p.Source.TermStarts[0])
+}
+
+// isStale reports whether replica is known to lack entries that it has acknowledged.
+func isStale(replica Replica, replicas []Replica) bool {
+	return replica.HasLostState || slices.ContainsFunc(replicas, func(other Replica) bool {
+		// A forced election of data format 3 stored the start of its term for all members, without their acknowledgements.
+		isForced := other.Replicated.GetIndex() == 0 && keyspace.GetGeneration(other.Replicated.GetTerm()) > keyspace.GetGeneration(replica.Last.Term)
+		return !isForced && comparePositions(replica.Last, other.Replicated) < 0
+	})
+}
+
+func comparePositions(a, b *wire.LogPosition) int {
+	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
+}
+
+// lacksEntry reports whether log ends before position, or has another entry there. Of a truncated entry, it knows only an upper bound of the term.
+func lacksEntry(log *wire.ReplicaLog, position *wire.LogPosition) bool {
+	for _, start := range slices.Backward(log.TermStarts) {
+		if start.Index <= position.Index {
+			return start.Term != position.Term || position.Index > log.Last.Index
+		}
+	}
+	return position.Term > log.TermStarts[0].Term
+}

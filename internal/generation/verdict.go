@@ -1,0 +1,95 @@
+package generation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file decides from the inspections which shards may lose acknowledged writes. A replica counts only with a proof that it
+// has all that it has acknowledged. The absence of evidence against it is none: after a restart, an old copy of a disk can be
+// identical to a current one. See journal/recover-verdict.md.
+
+// makePlan plans generation from the latest inspections. It fails at a possible loss that the Config does not allow.
+func (r *Run) makePlan(generation uint64) (*Plan, error) {
+	if len(r.listInitializedSurvivors()) == 0 {
+		return nil, fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
+	}
+	r.plannedFromMap = r.newestMap
+	plan := r.planWithConfirmation(generation, r.confirmedNodeIDs)
+	r.result.LossyShards = mergeShards(plan.ClusterMap.PendingRecovery.LossyShards, plan.UnreadableShards)
+	if len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
+		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
+	}
+	return plan, nil
+}
+
+// planWithConfirmation takes the untrusted replicas on the nodes confirmedIDs for current.
+func (r *Run) planWithConfirmation(generation uint64, confirmedIDs []uint32) *Plan {
+	var survivors []Survivor
+	for _, node := range r.listInitializedSurvivors() {
+		survivors = append(survivors, describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, slices.Contains(confirmedIDs, node.Id)))
+	}
+	return NewPlan(r.plannedFromMap, generation, listNodeIDs(r.result.RetiredNodes), survivors)
+}
+
+func describeSurvivor(nodeID uint32, inspection *wire.NodeInspection, isConfirmed bool) Survivor {
+	statusByGroup := map[keyspace.GroupID]*wire.ReplicaStatus{}
+	for _, replica := range inspection.Report.Replicas {
+		statusByGroup[replica.Status.Group] = replica.Status
+	}
+	survivor, isRetired := Survivor{NodeID: nodeID, ClusterMap: inspection.ClusterMap}, slices.ContainsFunc(inspection.Promises, IsRetirement)
+	for _, log := range inspection.Logs {
+		status := statusByGroup[log.Group]
+		isTrusted := status.GetReplicaId() == log.ReplicaId && !status.Recovering
+		survivor.Replicas = append(survivor.Replicas, Replica{ReplicaLog: log, IsCurrent: (isTrusted || isConfirmed) && !isRetired, IsDamaged: status.GetDamage() != ""})
+	}
+	return survivor
+}
+
+// listUnconfirmedNodes returns the addresses of the unproven replicas of those lossy shards of plan that a confirmation would clear.
+func (r *Run) listUnconfirmedNodes(plan *Plan) (addresses []string) {
+	confirmed := r.planWithConfirmation(plan.ClusterMap.Generation, listNodeIDs(r.survivors))
+	var nodeIDs []uint32
+	for _, shard := range subtractShards(plan.ClusterMap.PendingRecovery.LossyShards, confirmed.ClusterMap.PendingRecovery.LossyShards) {
+		nodeIDs = append(nodeIDs, listAddedNodeIDs(plan.Groups[shard], confirmed.Groups[shard])...)
+	}
+	for _, node := range r.survivors {
+		if slices.Contains(nodeIDs, node.Id) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// listSuspectShards takes the shards whose loss the audit has proven. That refutes the confirmations on which their plans have
+// relied, so it returns the other shards that are lossless only with one of those.
+func (r *Run) listSuspectShards(staleShards []keyspace.GroupID) []keyspace.GroupID {
+	lossyShards, unconfirmed, remainingIDs := r.plan.ClusterMap.PendingRecovery.LossyShards, r.planWithConfirmation(r.promise.Generation, nil), slices.Clone(r.confirmedNodeIDs)
+	for _, shard := range subtractShards(staleShards, lossyShards) {
+		refutedIDs := listAddedNodeIDs(unconfirmed.Groups[shard], r.plan.Groups[shard])
+		remainingIDs = slices.DeleteFunc(remainingIDs, func(nodeID uint32) bool { return slices.Contains(refutedIDs, nodeID) })
+	}
+	return subtractShards(r.planWithConfirmation(r.promise.Generation, remainingIDs).ClusterMap.PendingRecovery.LossyShards, mergeShards(lossyShards, staleShards))
+}
+
+// listAddedNodeIDs returns the nodes whose replicas are intact in confirmed, but not in unconfirmed.
+func listAddedNodeIDs(unconfirmed, confirmed GroupPlan) (nodeIDs []uint32) {
+	for _, replica := range confirmed.Intact {
+		if !slices.ContainsFunc(unconfirmed.Intact, func(other Replica) bool { return other.ReplicaId == replica.ReplicaId }) {
+			nodeIDs = append(nodeIDs, keyspace.GetNodeID(replica.ReplicaId))
+		}
+	}
+	return nodeIDs
+}
+
+// mergeShards returns the union of lists in ascending order.
+func mergeShards(lists ...[]keyspace.GroupID) []keyspace.GroupID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+func subtractShards(shards, removed []keyspace.GroupID) []keyspace.GroupID {
+	return slices.DeleteFunc(slices.Clone(shards), func(shard keyspace.GroupID) bool { return slices.Contains(removed, shard) })
+}
