@@ -126,7 +126,14 @@ func (s *State) isConfirmed(vote *wire.RaftMessage, responses messageList, c Cam
 	if mayBeForgotten && !responses.hasRun(vote.RunId) {
 		return false
 	}
-	return vote.Trust != wire.ReplicaTrust_TRUST_EMPTY || s.passesLogCheck(vote, responses)
+	return vote.Trust != wire.ReplicaTrust_TRUST_EMPTY || s.isInEveryQuorum() || s.passesLogCheck(vote, responses)
+}
+
+// isInEveryQuorum reports whether the replica is trusted, and one of two voters. It then knows that it lacks no committed entry: each
+// one needs its acknowledgement until the next joint configuration ends, and the entry that ends it announces the commit of its start.
+func (s *State) isInEveryQuorum() bool {
+	sets := s.replica.ListVoterSets()
+	return s.IsTrusted() && len(sets) == 1 && len(sets[0]) == 2 && slices.Contains(sets[0], s.replica.ID)
 }
 
 // passesLogCheck reports whether enough of the desired nodes in emptyVote know of no committed entry that the
