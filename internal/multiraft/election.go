@@ -97,6 +97,7 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 		if r.isElectionOverdue() {
 			r.timer.restart() // The confirmation of the votes may take another round trip.
 		}
+		r.distrustRelayedVote(vote)
 		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
 		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes
 		r.stepVotes(winningVotes)
@@ -116,13 +117,25 @@ func (r *replica) describeCommit(message *wire.RaftMessage) {
 
 // adoptCommit commits the entry that message names, if the log has it. A candidate may need the vote of a replica
 // that has a longer log but cannot campaign. One of the two has then missed the commit of a configuration change:
-// the candidate that of the replica's removal, or the replica that of its promotion.
+// the candidate that of the replica's removal, or the replica that of its promotion. The replica may also campaign in vain,
+// in an outdated configuration whose quorum is down.
 func (r *replica) adoptCommit(message *wire.RaftMessage) {
 	s := r.store
 	if message.CommitTerm != 0 && r.prepareRaftRestart() && r.leaderID == 0 && message.Commit > s.commit && s.termAt(message.Commit) == message.CommitTerm {
 		s.commit = message.Commit
 		r.startRaft() // Without a leader, Raft takes a commit index only from its storage.
 	}
+}
+
+// hasUncommittedChangeThrough reports whether a commit of index would change the configuration, and so the votes that the replica needs.
+func (r *replica) hasUncommittedChangeThrough(index uint64) bool {
+	s := r.store
+	for index = min(index, s.lastIndex()); index > s.commit; index-- {
+		if s.locate(index).entryType != raftpb.EntryNormal {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
@@ -142,7 +155,7 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 		return
 	case r.isSyncingVote():
 		return
-	case isCandidateBehind && !r.isVoter(r.id):
+	case isCandidateBehind && (!r.isVoter(r.id) || r.leaderID == 0 && r.hasUncommittedChangeThrough(request.Commit)):
 		r.adoptCommit(request)
 	case r.leaderID != 0:
 		r.timer.deferredPreVote = request.CloneVT()

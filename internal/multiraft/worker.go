@@ -160,7 +160,11 @@ func (w *worker) hasWorkIn(frame *wire.Frame) bool {
 func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 	w.setObservation(w.config.Continuity.Observe())
 	for _, message := range frame.RaftMessages {
-		if w.owns(message.Group) {
+		switch {
+		case !w.owns(message.Group):
+		case keyspace.GetNodeID(message.To) != w.config.NodeID:
+			w.relayMessage(message)
+		default:
 			w.setObservation(w.config.Continuity.Receive(message, w.observed))
 			w.routeMessage(message)
 		}
@@ -169,11 +173,11 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 }
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
-	if message.Probe != nil && w.index == 0 && keyspace.GetNodeID(message.To) == w.config.NodeID {
+	if message.Probe != nil && w.index == 0 {
 		w.host.health.HandleProbe(keyspace.GetNodeID(message.From), message.Probe)
 		return
 	}
-	if keyspace.GetNodeID(message.To) != w.config.NodeID || !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
+	if !w.topology.hasGroup(message.Group) || !isWellFormed(message) {
 		return
 	}
 	if w.isFrozen || message.Generation != w.topology.generation {
@@ -199,6 +203,7 @@ func (w *worker) send(message *wire.RaftMessage) {
 		message.Generation = w.topology.generation
 		w.config.Continuity.Stamp(message, w.observed)
 		w.config.Sender.SendRaft(address, message)
+		w.sendThroughRelays(message)
 	}
 }
 
