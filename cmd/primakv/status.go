@@ -219,7 +219,7 @@ func formatShardRow(shard *wire.GroupStatus) string {
 	} else if shard.Report.GetIsClosed() {
 		state = "closed"
 	}
-	return fmt.Sprintf("%d\t%s\t%s\t%d\t%v\t%d", shard.Group, state, leader, len(shard.Replicas), shard.NodeIds, shard.Report.GetLockCount())
+	return fmt.Sprintf("%d\t%s\t%s\t%d\t%v\t%d", shard.Group, state, leader, clusterstatus.CountLiveMembers(shard), shard.NodeIds, shard.Report.GetLockCount())
 }
 
 func countFunc[Element any](elements []Element, matches func(Element) bool) int {

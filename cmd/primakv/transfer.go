@@ -51,15 +51,23 @@ func (t *transferFlags) transferKeys(command *cobra.Command, description string,
 	return err
 }
 
-// connectWithinTimeout retries until --timeout. It prints each failed attempt, which takes a few
-// seconds, so that a wrong address is reported long before that.
+// connectInterval is the minimum time between the starts of two attempts to connect.
+const connectInterval = 5 * time.Second
+
+// connectWithinTimeout retries until --timeout. It prints each failed attempt, so that a wrong address is reported long before that.
 func (t *transferFlags) connectWithinTimeout(ctx context.Context, diagnostics io.Writer) (opened *primakv.Client, err error) {
 	err = withTimeout(ctx, t.options.Timeout, func(ctx context.Context) (err error) {
 		for {
+			nextAttempt := time.After(connectInterval)
 			if opened, err = t.openClient(ctx); !errors.Is(err, primakv.ErrUnavailable) || ctx.Err() != nil {
 				return err
 			}
 			fmt.Fprintf(diagnostics, "retrying until --timeout %v: %s\n", t.options.Timeout, escapeControlCharacters(err.Error()))
+			select {
+			case <-nextAttempt:
+			case <-ctx.Done():
+				return err
+			}
 		}
 	})
 	return opened, err

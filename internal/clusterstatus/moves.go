@@ -21,19 +21,19 @@ func AddFailedTarget(status *wire.ClusterStatus, node *wire.Node) {
 // diagnoseDrain finds a draining member that the group can neither drop nor replace.
 func (d diagnoser) diagnoseDrain(group *wire.GroupStatus) diagnosis {
 	var drainingIDs []uint32
-	memberTargetCount := 0
 	for _, nodeID := range slices.Sorted(slices.Values(group.NodeIds)) {
 		if placement.FindNode(d.clusterMap, nodeID).State == wire.NodeState_DRAINING {
 			drainingIDs = append(drainingIDs, nodeID)
-		} else if d.isLive[nodeID] {
-			memberTargetCount++
 		}
 	}
-	if len(drainingIDs) == 0 || memberTargetCount < d.targetCount || placement.CanShrink(len(group.NodeIds)) {
+	isTarget := func(node *wire.NodeStatus) bool {
+		return node.State == wire.NodeState_ACTIVE && getPlacementHealth(node) == placement.Live && !slices.Contains(group.NodeIds, node.Id)
+	}
+	if len(drainingIDs) == 0 || slices.ContainsFunc(d.status.Nodes, isTarget) || placement.CanShrink(len(group.NodeIds)) {
 		return diagnosis{}
 	}
 	return diagnosis{
 		"no live, active node can take the replicas on " + d.nameNodes(drainingIDs),
-		"start a node that is down, or add one; the drain then continues",
+		"start a node that is down, give a full one more disk space, or add one; the drain then continues",
 	}
 }

@@ -6,6 +6,17 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
+// getPlacementHealth returns what the status shows of the metadata leader's judgement of node.
+func getPlacementHealth(node *wire.NodeStatus) placement.Health {
+	switch {
+	case !node.Live:
+		return placement.Suspect
+	case diskspace.GetLevel(node.Disk) >= diskspace.Full:
+		return placement.DiskFull
+	}
+	return placement.Live
+}
+
 // checkBalance withdraws the readiness of a cluster that is between two rounds of moves.
 func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	if !status.Ready {
@@ -13,11 +24,7 @@ func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	}
 	health := make(map[uint32]placement.Health, len(status.Nodes))
 	for _, node := range status.Nodes {
-		if !node.Live {
-			health[node.Id] = placement.Suspect
-		} else if diskspace.GetLevel(node.Disk) >= diskspace.Full {
-			health[node.Id] = placement.DiskFull
-		}
+		health[node.Id] = getPlacementHealth(node)
 	}
 	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }}
 	for _, group := range ListGroups(status) {

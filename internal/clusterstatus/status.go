@@ -50,6 +50,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	checkRecovery(clusterMap, reports, status)
 	status.Problems = append(status.Problems, listDiskProblems(status.Nodes)...)
 	checkBalance(clusterMap, status)
+	checkRedundancy(clusterMap, status)
 	return status
 }
 
@@ -128,19 +129,33 @@ func listUnconfirmedNodes(group *wire.GroupStatus) []uint32 {
 	})
 }
 
-// countTargets returns the number of nodes that can receive replicas.
+// countTargets returns the number of nodes that placement can use for one group.
 func countTargets(nodes []*wire.NodeStatus) (targetCount int) {
+	var mapNodes []*wire.Node
 	for _, node := range nodes {
+		mapNodes = append(mapNodes, &wire.Node{Address: node.Address, Zone: node.Zone, State: node.State})
 		if node.Live && node.State == wire.NodeState_ACTIVE {
 			targetCount++
 		}
 	}
-	return targetCount
+	return min(targetCount, placement.CountUsableNodes(mapNodes))
 }
 
 // lacksReplicas reports whether the map names fewer nodes for group than targetCount nodes allow.
 func lacksReplicas(group *wire.GroupStatus, targetCount int) bool {
 	return len(group.NodeIds) < placement.GetReplicaCount(group.Group, targetCount)
+}
+
+// CountLiveMembers returns the number of reported replicas of group that its latest configuration includes. A removed
+// replica reports until every member has applied its removal.
+func CountLiveMembers(group *wire.GroupStatus) (memberCount int) {
+	reference := cmp.Or(GetLeader(group), findLatestReplica(group))
+	for _, nodeID := range slices.Concat(reference.GetVoterNodeIds(), reference.GetLearnerNodeIds()) {
+		if findReplica(group, nodeID) != nil {
+			memberCount++
+		}
+	}
+	return memberCount
 }
 
 // countReplicas counts the desired nodes of group, and the members that reference reports. It may be nil.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -82,14 +83,27 @@ func (l *leader) registerNode(request *wire.RegisterNodeRequest) *wire.Error {
 		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: cluster %s has a replication factor of 1 and cannot grow; "+
 			"create a cluster of 3 or more nodes, and move the data with `primakv backup` and `primakv restore`", request.Address, l.latestMap.ClusterId)
 	}
-	if len(l.latestMap.Nodes) >= placement.MaxNodeCount {
-		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: all %d node IDs are used", request.Address, placement.MaxNodeCount)
+	if members := slices.DeleteFunc(slices.Clone(l.latestMap.Nodes), isRemoved); len(members) >= placement.MaxNodeCount {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: the cluster already has %d nodes, which is the limit", request.Address, len(members))
+	}
+	if len(l.latestMap.Nodes) >= keyspace.MaxNodeID {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "register node %s: all %d node IDs are used", request.Address, keyspace.MaxNodeID)
 	}
 	node := &wire.Node{Id: uint32(len(l.latestMap.Nodes) + 1), Address: request.Address, Zone: request.Zone}
 	l.config.Logger.Info("adding a node", "node_id", node.Id, "address", node.Address, "zone", node.Zone)
-	l.editMap(func(next *wire.ClusterMap) { next.Nodes = append(next.Nodes, node) })
+	l.editMap(func(next *wire.ClusterMap) {
+		next.Nodes = append(next.Nodes, node)
+		// A removed node stays in the map, so that its ID is refused. An old one keeps nothing else, which bounds the map's size.
+		for _, old := range next.Nodes[:max(len(next.Nodes)-placement.MaxNodeCount, 0)] {
+			if isRemoved(old) {
+				old.Address, old.Zone = "", ""
+			}
+		}
+	})
 	return nil
 }
+
+func isRemoved(node *wire.Node) bool { return node.State == wire.NodeState_REMOVED }
 
 func (l *leader) setNodeState(request *wire.SetNodeStateRequest) *wire.Error {
 	node := placement.FindNode(l.latestMap, request.GetNodeId())

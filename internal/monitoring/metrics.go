@@ -11,6 +11,7 @@ import (
 
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/health"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/shard"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -84,7 +85,10 @@ func (e emitter) emitReplica(status *wire.ReplicaStatus) {
 	e.emitFlag("replica_is_leader", "Whether the replica leads and serves.", status.Serving)
 	e.emitFlag("replica_has_leader", "Whether the replica knows a leader.", status.LeaderNodeId != 0)
 	e.emitFlag("replica_is_recovering", "Whether the replica's log is unconfirmed since its start.", status.Recovering)
-	e.emitGauge("replica_term", "Raft term.", float64(status.Term))
+	// A whole term has more bits than a float64.
+	generation := keyspace.GetGeneration(status.Term)
+	e.emitGauge("replica_generation", "Generation of the Raft term, which each recovery raises.", float64(generation))
+	e.emitGauge("replica_term", "Raft term within its generation.", float64(status.Term-keyspace.GetFirstTerm(generation)))
 	e.emitGauge("replica_commit_index", "Last Raft index known to be committed.", float64(status.CommitIndex))
 	e.emitGauge("replica_applied_index", "Last applied Raft index.", float64(status.AppliedIndex))
 	e.emitCounter("backlog_refusals", "Requests refused because the event loop had a full backlog.", status.RefusedCalls)

@@ -196,7 +196,9 @@ func TestAcceptedLossStaysInTheStatusAndOnTheRetiredDisk(t *testing.T) {
 	require.Contains(t, status.Problems[0].Description, "may have lost commits of shard 1")
 	update := &wire.RecoveryUpdate{Generation: status.Generation, Change: &wire.RecoveryUpdate_Acknowledge{Acknowledge: true}}
 	require.Nil(t, c.callLeader(newAdminRequest(&wire.AdminRequest{Body: &wire.AdminRequest_UpdateRecovery{UpdateRecovery: update}})).Error)
-	require.Empty(t, c.getStatus().Problems)
+	problems := c.getStatus().Problems
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].Description, "only 1 of 3 replicas")
 
 	c.stopNode(1)
 	c.restartNode(2)

@@ -11,9 +11,9 @@ import (
 type layout struct {
 	nodes       []*node // Indexed by node ID - 1.
 	groups      []*group
-	activeCount int
-	// Whether there are enough zones and hosts to separate the replicas of a shard.
-	separatesZones, separatesHosts bool
+	usableCount int // See CountUsableNodes.
+	// toleratedConflicts lets two replicas share a zone or a host if there are too few to separate those of a shard.
+	toleratedConflicts conflicts
 }
 
 // domain is a zone or a host.
@@ -26,6 +26,7 @@ type node struct {
 	isLeaving  bool // Must give up its replicas.
 	isLive     bool
 	isActive   bool
+	isFull     bool // Below its disk reserve.
 	// Of shards only: the metadata group has little data, and must not displace a shard.
 	replicaCount, leaderCount int
 }
@@ -36,25 +37,26 @@ type group struct {
 }
 
 func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health) *layout {
-	l := new(layout)
+	l := &layout{usableCount: CountUsableNodes(clusterMap.Nodes)}
 	zones, hosts := make(map[string]*domain), make(map[string]*domain)
 	usableZones, usableHosts := make(map[*domain]bool), make(map[*domain]bool)
 	for _, entry := range clusterMap.Nodes {
 		health, isActive := getHealth(entry.Id), entry.State == wire.NodeState_ACTIVE
 		n := &node{
 			id: entry.Id, zone: getDomain(zones, entry.Zone), host: getDomain(hosts, getHost(entry)),
-			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isActive: isActive,
+			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isActive: isActive, isFull: health == DiskFull,
 			isLive: health == Live || health == FailedTarget || health == DiskFull,
-		}
-		if isActive {
-			l.activeCount++
 		}
 		if !n.isLeaving {
 			usableZones[n.zone], usableHosts[n.host] = true, true
 		}
 		l.nodes = append(l.nodes, n)
 	}
-	l.separatesZones, l.separatesHosts = len(usableZones) >= shardReplicaCount, len(usableHosts) >= shardReplicaCount
+	for index, domainCount := range []int{len(usableZones), len(usableHosts)} {
+		if domainCount < shardReplicaCount {
+			l.toleratedConflicts[index] = 1
+		}
+	}
 	for id, placement := range clusterMap.Groups {
 		g := &group{id: keyspace.GroupID(id)}
 		for _, nodeID := range placement.NodeIds {
@@ -82,19 +84,19 @@ func (l *layout) storeGroups(clusterMap *wire.ClusterMap) {
 	}
 }
 
-// conflicts counts the other members of a group that share a node's zone and its host.
+// conflicts counts the other members of a group that share a node's zone and its host, beyond the tolerated ones.
 type conflicts [2]int
 
 func (l *layout) countConflicts(g *group, candidate, excluded *node) (result conflicts) {
 	for _, member := range g.members {
-		if member != excluded && l.separatesZones && member.zone == candidate.zone {
+		if member != excluded && member.zone == candidate.zone {
 			result[0]++
 		}
-		if member != excluded && l.separatesHosts && member.host == candidate.host {
+		if member != excluded && member.host == candidate.host {
 			result[1]++
 		}
 	}
-	return result
+	return conflicts{max(result[0]-l.toleratedConflicts[0], 0), max(result[1]-l.toleratedConflicts[1], 0)}
 }
 
 // chooseNode returns the best node to add to g in place of excluded, which may be nil, or nil if

@@ -2,8 +2,9 @@
 // cluster map.
 //
 // A group never has two replicas on one node. Where there are at least 3 zones, it has as few as
-// possible in any one, and likewise for hosts, which are the host parts of the addresses. Within
-// those constraints, the replicas and the preferred leaders of shards are spread evenly.
+// possible in any one, and with 2 zones at least one in each. The same holds for hosts,
+// which are the host parts of the addresses. Within those constraints, the
+// replicas and the preferred leaders of shards are spread evenly.
 package placement
 
 import (
@@ -35,6 +36,29 @@ func GetReplicaCount(group keyspace.GroupID, nodeCount int) int {
 	return min(shardReplicaCount, nodeCount)
 }
 
+// CountUsableNodes returns the nodeCount for GetReplicaCount. That is the number of active nodes, but at most 3 if their zones
+// or hosts can separate 3 replicas, and would give one a majority of 5.
+func CountUsableNodes(nodes []*wire.Node) (nodeCount int) {
+	countsByZone, countsByHost := make(map[string]int), make(map[string]int)
+	for _, node := range nodes {
+		if node.State == wire.NodeState_ACTIVE {
+			nodeCount++
+			countsByZone[node.Zone]++
+			countsByHost[getHost(node)]++
+		}
+	}
+	for _, counts := range []map[string]int{countsByZone, countsByHost} {
+		capacity := 0
+		for _, count := range counts {
+			capacity += min(count, metadataReplicaCount/2)
+		}
+		if len(counts) >= shardReplicaCount && capacity < metadataReplicaCount {
+			return shardReplicaCount
+		}
+	}
+	return nodeCount
+}
+
 // CreateMap returns the first map of a cluster. It takes ownership of nodes, which need only
 // distinct addresses and their zones, and numbers them in the order of their addresses.
 func CreateMap(clusterID string, nodes []*wire.Node, shardCount int) *wire.ClusterMap {
@@ -54,7 +78,7 @@ func CreateMap(clusterID string, nodes []*wire.Node, shardCount int) *wire.Clust
 			shard.addMember(l.chooseNode(shard, nil))
 		}
 	}
-	for range GetReplicaCount(keyspace.MetadataGroup, len(nodes)) {
+	for range GetReplicaCount(keyspace.MetadataGroup, l.usableCount) {
 		metadata := l.groups[keyspace.MetadataGroup]
 		metadata.addMember(l.chooseNode(metadata, nil))
 	}

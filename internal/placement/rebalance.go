@@ -142,9 +142,9 @@ func (l *layout) repairMembers(g *group) bool {
 			source = member
 		}
 	}
-	replicaCount := GetReplicaCount(g.id, l.activeCount)
+	replicaCount := GetReplicaCount(g.id, l.usableCount)
 	if len(g.members) > max(replicaCount, shardReplicaCount) {
-		g.shrink()
+		l.shrink(g)
 		return true
 	}
 	if source == nil && len(g.members) >= replicaCount {
@@ -156,18 +156,22 @@ func (l *layout) repairMembers(g *group) bool {
 	case target != nil:
 		g.replaceMember(source, target)
 	case CanShrink(len(g.members)) && slices.ContainsFunc(g.members, func(member *node) bool { return !member.isActive }):
-		g.shrink() // replicaCount counts the active nodes that are down, for which a drain must not wait.
+		l.shrink(g) // replicaCount counts the active nodes that are down, for which a drain must not wait.
 	default:
 		return false
 	}
 	return true
 }
 
-// shrink drops the member with the highest removal priority, and among equals the last.
-func (g *group) shrink() {
+// shrink drops the member with the highest removal priority, among equals one that shares its zone or host most, and then the last.
+func (l *layout) shrink(g *group) {
+	getRank := func(member *node) []int {
+		shared := l.countConflicts(g, member, member)
+		return []int{member.getRemovalPriority(), shared[0], shared[1]}
+	}
 	surplus := g.members[0]
 	for _, member := range g.members {
-		if member.getRemovalPriority() >= surplus.getRemovalPriority() {
+		if slices.Compare(getRank(member), getRank(surplus)) >= 0 {
 			surplus = member
 		}
 	}
@@ -190,13 +194,13 @@ func (n *node) getRemovalPriority() int {
 }
 
 // improveMembers moves one replica of a healthy group, if that separates its replicas better, or
-// separates them as well and evens the replica counts.
+// separates them as well and evens the replica counts. Among equal sources, it takes one that is below its disk reserve.
 func (l *layout) improveMembers(g *group) bool {
-	if slices.ContainsFunc(g.members, func(member *node) bool { return !member.isTarget }) {
+	if slices.ContainsFunc(g.members, func(member *node) bool { return !member.isLive || member.isLeaving }) {
 		return false
 	}
 	var bestSource, bestTarget *node
-	bestGain := [...]int{0, 0, 1} // A difference of one replica is as even as possible.
+	bestGain := [...]int{0, 0, 1, 1} // A difference of one replica is as even as possible.
 	// Backward, so that the preferred leader moves only if it is the single best source.
 	for _, source := range slices.Backward(g.members) {
 		target := l.chooseNode(g, source)
@@ -204,7 +208,10 @@ func (l *layout) improveMembers(g *group) bool {
 			return false
 		}
 		before, after := l.countConflicts(g, source, source), l.countConflicts(g, target, source)
-		gain := [...]int{before[0] - after[0], before[1] - after[1], source.replicaCount - target.replicaCount}
+		gain := [...]int{before[0] - after[0], before[1] - after[1], source.replicaCount - target.replicaCount, 0}
+		if source.isFull {
+			gain[3] = 1
+		}
 		if g.id == keyspace.MetadataGroup {
 			gain[2] = 0
 		}

@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+func createMapInZones(zones string) *wire.ClusterMap {
+	var nodes []*wire.Node
+	for index, zone := range zones {
+		nodes = append(nodes, &wire.Node{Address: fmt.Sprintf("host%d:1", index), Zone: string(zone)})
+	}
+	return CreateMap("test", nodes, 12)
+}
+
+func TestMetadataGroupGrowsOnlyIfNoZoneGetsAMajority(t *testing.T) {
+	clusterMap := createMapInZones("abc")
+	for _, step := range []struct {
+		zone                 string
+		expectedReplicaCount int
+	}{{"a", 3}, {"a", 3}, {"a", 3}, {"b", 5}} {
+		addNode(clusterMap, step.zone)
+		clusterMap, _ = rebalanceFully(t, clusterMap, nil)
+		requireSeparated(t, clusterMap, getZone)
+		require.Len(t, clusterMap.Groups[keyspace.MetadataGroup].NodeIds, step.expectedReplicaCount)
+	}
+}
+
+func TestNewClusterHasNoMetadataMajorityInOneZoneOrHost(t *testing.T) {
+	requireSeparated(t, createMapInZones("aaabc"), getZone)
+	nodes := []*wire.Node{{Address: "a:1"}, {Address: "a:2"}, {Address: "a:3"}, {Address: "b:1"}, {Address: "c:1"}}
+	requireSeparated(t, CreateMap("test", nodes, 4), getHost)
+}
+
+func TestMetadataMajorityInOneZoneShrinksWithoutACopy(t *testing.T) {
+	clusterMap := createMapInZones("aaabc")
+	clusterMap.Groups[keyspace.MetadataGroup].NodeIds = []uint32{1, 2, 3, 4, 5}
+	clusterMap, copyCount := rebalanceFully(t, clusterMap, nil)
+	requireSeparated(t, clusterMap, getZone)
+	require.Zero(t, copyCount)
+}
+
+func TestEveryGroupStaysInBothRemainingZones(t *testing.T) {
+	const onlyNodeOfZoneB = 4
+	clusterMap, _ := rebalanceFully(t, createMapInZones("aaabc"), map[uint32]Health{5: Dead})
+	require.Zero(t, countGroupsOn(clusterMap, 5))
+	require.Equal(t, len(clusterMap.Groups), countGroupsOn(clusterMap, onlyNodeOfZoneB))
+}
+
+func TestAddedNodesRelieveFullNodes(t *testing.T) {
+	clusterMap := createMapInZones("aaa")
+	for range 3 {
+		addNode(clusterMap, "a")
+	}
+	clusterMap, _ = rebalanceFully(t, clusterMap, map[uint32]Health{1: DiskFull, 2: DiskFull, 3: DiskFull})
+	require.Zero(t, getSpread(clusterMap, getAddress, 3))
+}
+
+func TestFullNodeIsTheFirstSourceOfAMove(t *testing.T) {
+	for fullID := uint32(1); fullID <= 3; fullID++ {
+		clusterMap := createMapInZones("aaa")
+		addNode(clusterMap, "a")
+		next := Rebalance(clusterMap, observeSettled(clusterMap, map[uint32]Health{fullID: DiskFull}), 1)
+		require.True(t, slices.ContainsFunc(next.GetGroups(), func(group *wire.Placement) bool { return !slices.Contains(group.NodeIds, fullID) }))
+	}
+}

@@ -1,0 +1,14 @@
+# Two added nodes made the outage of one zone stop all transactions
+
+**Found by** an independent tester (a model) who followed the manual as a user.
+
+**Symptom.** A cluster in zones a, b and c got two more nodes in a. The metadata group grew to a, a, a, b and c, and had no quorum without a.
+
+**Cause.** It got 5 replicas from 5 nodes on, whatever their zones.
+
+**Fix.** It keeps 3 unless 5 fit with at most 2 in each zone, and likewise on each host. A group that has such a majority shrinks, and drops
+members of the crowded zone first. Four replicas would not help: a, a, b and c also needs zone a.
+
+**Cost.** In such a cluster, the metadata group tolerates one failed node, as its shards do.
+
+**Tests.** `TestMetadataGroupGrowsOnlyIfNoZoneGetsAMajority`, `TestNewClusterHasNoMetadataMajorityInOneZoneOrHost`, `TestMetadataMajorityInOneZoneShrinksWithoutACopy`.
