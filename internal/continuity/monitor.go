@@ -164,6 +164,15 @@ func (m *Monitor) recordLostTime(minTime time.Duration) {
 	}
 }
 
+// RecordRollback counts an interruption of which the caller has proof: a peer has a message that the process has forgotten.
+func (m *Monitor) RecordRollback() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	next := *m.run.Load()
+	next.RestoreCount++
+	m.startRun(next, "it has forgotten messages that it sent to a peer, as after the restore of a snapshot")
+}
+
 // recordContact keeps the earlier contact while latest would show lost time, until the peer has learned of that.
 func (m *Monitor) recordContact(nodeID uint32, latest contact) {
 	slot := (*m.contacts.Load())[nodeID]

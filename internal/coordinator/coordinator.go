@@ -44,8 +44,6 @@ type Router interface {
 	CheckReplacement() *wire.Error
 	// ReadTimestamp returns the timestamp in the response to a forwarded request, unless it is from an outdated oracle.
 	ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wire.Error)
-	// ExpediteTimestamp spends more messages on the next GetTimestamp, to save a round trip.
-	ExpediteTimestamp()
 	// GetWindow returns the window that counts the calls to group.
 	GetWindow(group keyspace.GroupID) *loadcontrol.Window
 }

@@ -86,8 +86,6 @@ func (h *harness) Cancel(request *wire.Request) {
 	}
 }
 
-func (*harness) ExpediteTimestamp() {}
-
 func (*harness) NotifyOnLockWait(*wire.Request, func()) {}
 
 func (h *harness) GetWindow(group keyspace.GroupID) *loadcontrol.Window { return h.windows[group] }

@@ -100,7 +100,6 @@ func (t *Txn) startInQueue(done func(error)) {
 		t.acquireEntry(retry.Priority, retry.Spans, retry.getHoldTimeout(), done, func() {
 			t.queue.priority = retry.Priority
 			t.load = txnLoad{mayStart: true, hasWaited: true} // A holder delays its whole queue.
-			c.router.ExpediteTimestamp()
 			t.start(done)
 		})
 	}

@@ -103,9 +103,6 @@ func (l *leader) ProposeLimit(limit keyspace.Timestamp) { l.editProposal().Oracl
 // ConfirmLeadership implements oracle.Group.
 func (l *leader) ConfirmLeadership(done func()) { l.config.Replica.ConfirmLeadership(done) }
 
-// GetTerm implements oracle.Group.
-func (l *leader) GetTerm() *wire.ReplicaTerm { return l.config.Replica.GetTerm() }
-
 func (l *leader) handleApplied() {
 	l.oracle.SetDurableLimit(l.state.OracleLimit)
 	l.mapWaiters = slices.DeleteFunc(l.mapWaiters, l.answerMapWaiter)

@@ -63,8 +63,6 @@ func (w *worker) routeCall(call rpc.Call) {
 	group := call.Request.Group
 	r := w.replicasByGroup[group]
 	switch {
-	case r != nil && call.Request.GetGetTerm() != nil:
-		r.reportTerm(call)
 	case r != nil && r.isServing():
 		r.machine.HandleCall(call)
 	case r != nil && r.holdPing(call):

@@ -13,7 +13,7 @@ import (
 
 // Each change of the voters passes through a joint configuration. With single-step changes, an old and a new
 // majority could share only one voter, whose disk may be lost. A change still adds or removes one voter, so that
-// a majority of applied.Voters meets every quorum, as GetTerm requires. See journal/joint-consensus.md.
+// a majority of applied.Voters meets every quorum. See journal/joint-consensus.md.
 
 func (r *replica) isJoint() bool { return len(r.applied.OutgoingVoters) > 0 }
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -15,9 +16,9 @@ import (
 // copies of a commit. Logs are therefore compared wherever one prevails over another:
 //
 //   - The author of a fork yields to each voter. Its recovery quorum has an intact copy of each committed entry.
-//   - A follower yields to the leader of a later term, as in any conflict.
+//   - A follower yields to the leader of a later term, as in any conflict. If it has committed other content, it is replaced.
 //
-// Neither comparison occurs once a follower has an entry of the current term. See journal/forked-terms.md.
+// witness.go covers a leader that has not crashed. See journal/forked-terms.md.
 
 // maxChecksumCount exceeds the length of a fork, which is uncommitted: urgentProposalWindow and a few control entries.
 const maxChecksumCount = 4 * urgentProposalWindow
@@ -43,7 +44,7 @@ func (s *store) findChecksum(index, term uint64) (checksum uint32, isFound bool)
 
 // listChecksums describes the entry at lastIndex and its predecessors of the same term. It returns nil if that entry is unknown.
 func (s *store) listChecksums(lastIndex uint64) *wire.EntryChecksums {
-	checksums := &wire.EntryChecksums{Term: s.termAt(lastIndex), FirstIndex: lastIndex + 1}
+	checksums := &wire.EntryChecksums{Term: s.termAt(lastIndex), FirstIndex: lastIndex + 1, Values: make([]uint32, 0, maxChecksumCount)}
 	for range maxChecksumCount {
 		checksum, isFound := s.findChecksum(checksums.FirstIndex-1, checksums.Term)
 		if !isFound {
@@ -62,10 +63,7 @@ func (s *store) listChecksums(lastIndex uint64) *wire.EntryChecksums {
 // truncates the log instead, so that Raft sends a snapshot. A damaged leader has none to send.
 func (r *replica) addChecksums(message *wire.RaftMessage) bool {
 	s := r.store
-	if message.LogTerm == message.Term {
-		return true
-	}
-	if message.Index < s.firstComparableIndex && !r.needsRepair() {
+	if message.LogTerm != message.Term && message.Index < s.firstComparableIndex && !r.needsRepair() {
 		s.truncatePrefix(s.firstComparableIndex, math.MaxInt64)
 		r.raft.ReportUnreachable(message.To)
 		return false
@@ -100,21 +98,49 @@ func (r *replica) discardForkAgainstVoter(vote *wire.RaftMessage) {
 	}
 }
 
-// discardForkAgainstLeader must precede the step of message, an append. It ignores the entries of the sender's own
-// term, in which the sender would be the author of the fork.
-func (r *replica) discardForkAgainstLeader(message *wire.RaftMessage) {
-	if message.LogTerm == message.Term {
-		return
-	}
-	r.updateStore()
-	lastIndex := r.store.findIndexBeforeFork(message.Checksums)
-	for offset, entry := range message.Entries {
-		index := message.Index + 1 + uint64(offset)
-		if index <= lastIndex && entry.Term < message.Term && r.store.isForkedAt(index, entry.Term, computeEntryChecksum(entry.Type, entry.Data)) {
-			lastIndex = index - 1
+// findContradiction returns the first entry in checksums, which may be nil, for which s has other content, or 0.
+func (s *store) findContradiction(checksums *wire.EntryChecksums) (index uint64) {
+	for offset, expected := range checksums.GetValues() {
+		index = checksums.FirstIndex + uint64(offset)
+		if checksum, isFound := s.findChecksum(index, checksums.Term); isFound && checksum != expected {
+			return index
 		}
 	}
-	r.discardFork(lastIndex, message.From)
+	return 0
+}
+
+func (s *store) contradicts(checksums *wire.EntryChecksums) bool {
+	return s.findContradiction(checksums) != 0
+}
+
+// findFork returns the first entry that message, an append, holds or describes with other content than s, or zeros.
+func (s *store) findFork(message *wire.RaftMessage) (index, term uint64) {
+	if index = s.findContradiction(message.Checksums); index != 0 {
+		return index, message.Checksums.Term
+	}
+	for offset, entry := range message.Entries {
+		index = message.Index + 1 + uint64(offset)
+		if checksum, isFound := s.findChecksum(index, entry.Term); isFound && checksum != computeEntryChecksum(entry.Type, entry.Data) {
+			return index, entry.Term
+		}
+	}
+	return 0, 0
+}
+
+// resolveFork reports whether Raft may step message, an append.
+func (r *replica) resolveFork(message *wire.RaftMessage) bool {
+	r.updateStore()
+	switch index, term := r.store.findFork(message); {
+	case message.Term < r.store.term, term == message.Term, r.witness.contradictsAppend(message):
+		return false // The sender is deposed, or has been rolled back. The next heartbeat response tells it so.
+	case index > r.store.commit:
+		r.discardFork(index-1, message.From)
+	case index != 0:
+		r.logger.Warn("the replica has lost state", "error", fmt.Sprintf("the leader has other content at the committed index %d", index))
+		r.recovery.Distrust(index) // Its rejoin request makes the leader replace it.
+		return false
+	}
+	return true
 }
 
 // discardForkAgainstSnapshot must precede skipSnapshot, which compares only a term and an index.

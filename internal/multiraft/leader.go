@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -43,13 +42,7 @@ type leadership struct {
 	commitWaitTicks, lastCommitWaitTicks int
 	timedIndex                           uint64
 
-	nextReadCallbacks []func() // They wait for a round that has not started.
-	readRounds        []readRound
-}
-
-type readRound struct {
-	id        uint64
-	callbacks []func()
+	reads readRounds
 }
 
 // peer is what a leader knows of another member, beyond Raft's tracker.Progress.
@@ -207,6 +200,7 @@ func (r *replica) tickLeader() {
 // sendToFollower sends an append or a heartbeat, which Raft may have queued before a step-down or a removal.
 func (r *replica) sendToFollower(message *wire.RaftMessage) {
 	if r.leadership != nil {
+		message.ReadRound = r.leadership.reads.latest
 		p := r.leadership.getPeer(message.To)
 		if p != nil && !p.recovery.PrepareMessage(message) {
 			return
@@ -223,6 +217,9 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 // receiveFromFollower handles an append or heartbeat response.
 func (r *replica) receiveFromFollower(response *wire.RaftMessage) {
 	if p := r.findPeer(response); p != nil {
+		if !r.checkWitness(p, response) {
+			return
+		}
 		p.ticksSinceResponse, p.isTrusted, p.hasApplyBacklog = 0, response.Trust == wire.ReplicaTrust_TRUST_CONFIRMED, response.HasApplyBacklog
 		p.repairIndex, p.isShortOfMemory, p.isShuttingDown = response.RepairIndex, response.IsShortOfMemory, response.IsShuttingDown
 		p.recovery.RecordResponse()
@@ -257,39 +254,4 @@ func (r *replica) reportUnreachable(p *peer) {
 func (r *replica) needsEmptyAppends() bool {
 	l := r.leadership
 	return l != nil && (l.isProbeDue || l.isTransferring || r.awaitsOwnChange())
-}
-
-// ConfirmLeadership implements Replica. The calls of one loop batch share a round of heartbeats.
-func (r *replica) ConfirmLeadership(done func()) {
-	if r.leadership != nil {
-		r.leadership.nextReadCallbacks = append(r.leadership.nextReadCallbacks, done)
-		r.worker.markDirty(r)
-	}
-}
-
-// startReadRound reports whether any callback was waiting for a round.
-func (r *replica) startReadRound() bool {
-	l := r.leadership
-	if len(l.nextReadCallbacks) == 0 {
-		return false
-	}
-	r.readRound++
-	l.readRounds = append(l.readRounds, readRound{id: r.readRound, callbacks: l.nextReadCallbacks})
-	l.nextReadCallbacks = nil
-	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.readRound))
-	return true
-}
-
-func (r *replica) completeReadRounds(states []raft.ReadState) {
-	l := r.leadership
-	for _, state := range states {
-		confirmedID := binary.LittleEndian.Uint64(state.RequestCtx)
-		for len(l.readRounds) > 0 && l.readRounds[0].id <= confirmedID {
-			callbacks := l.readRounds[0].callbacks
-			l.readRounds = slices.Delete(l.readRounds, 0, 1)
-			for _, callback := range callbacks {
-				r.machine.run(callback) // Damage may have called StopLeading during this leadership.
-			}
-		}
-	}
 }

@@ -59,7 +59,7 @@ type moveFaults struct {
 	leaderTerm uint64 // The highest term in which a leader has sent a message.
 }
 
-// checkConfirmations fails the test if a client could confirm a leader by its voters' terms after the election of a later one.
+// checkConfirmations fails the test if a majority of a leader's voters could confirm it after the election of a later one.
 func (f *moveFaults) checkConfirmations(sent *wire.RaftMessage) {
 	if !isFromLeader(sent) {
 		return
@@ -70,14 +70,14 @@ func (f *moveFaults) checkConfirmations(sent *wire.RaftMessage) {
 		if deposed == nil || !deposed.isServing() || deposed.store.term >= f.leaderTerm {
 			continue
 		}
-		reported, confirmationCount := deposed.GetTerm(), 0
-		for _, id := range reported.Voters {
-			if r := f.getReplica(keyspace.GetNodeID(id), 0); r != nil && r.id == id && r.recovery.IsTrusted() && r.store.term == reported.Term {
+		voters, term, confirmationCount := deposed.applied.Voters, deposed.store.term, 0
+		for _, id := range voters {
+			if r := f.getReplica(keyspace.GetNodeID(id), 0); r != nil && r.id == id && r.recovery.IsTrusted() && r.store.term == term {
 				confirmationCount++
 			}
 		}
-		if confirmationCount > len(reported.Voters)/2 {
-			f.t.Fatalf("%d voters confirm %v, but term %d has a leader", confirmationCount, reported, f.leaderTerm)
+		if confirmationCount > len(voters)/2 {
+			f.t.Fatalf("%d voters confirm term %d, but term %d has a leader", confirmationCount, term, f.leaderTerm)
 		}
 	}
 }

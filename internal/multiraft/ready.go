@@ -18,6 +18,7 @@ func (r *replica) process() {
 		switch {
 		case r.raft.HasReady():
 			r.handleReady(r.takeReady())
+		case r.leadership != nil && r.completeReadRound():
 		case r.isApplyDue() && r.applyCommitted():
 		case r.leadership != nil && (r.proposeControlEntry() || r.startReadRound() || r.propose()):
 		default:
@@ -54,7 +55,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 		r.leadership.isProbeDue = false
 		r.leadership.readyCount++
 		r.raisePendingFences()
-		r.completeReadRounds(ready.ReadStates)
+		r.leadership.reads.recordQuorum(ready.ReadStates)
 	}
 	r.saveFence()
 }

@@ -46,6 +46,7 @@ func (r *replica) hasLostState() bool {
 func (r *replica) attachRecovery() {
 	r.recovery.Attach(recovery.Replica{
 		ID: r.id, GetCommitted: r.store.getCommitted, LacksEntry: r.store.lacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
+		Contradicts: r.store.contradicts,
 	}, r.store.getLast())
 	r.recovery.RaiseFence(r.store.fence)
 }
@@ -73,7 +74,7 @@ func (r *replica) saveFence() {
 }
 
 func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
-	if p := r.findPeer(request); p != nil {
+	if p := r.findPeer(request); p != nil && r.checkWitness(p, request) {
 		p.isTrusted = false
 		r.recovery.HandleRejoinRequest(request, &p.recovery, r.getProgress(p.id).Match)
 		r.worker.markDirty(r)

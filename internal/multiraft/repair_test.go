@@ -161,7 +161,7 @@ func TestDamagedLeaderDropsPendingConfirmations(t *testing.T) {
 	leader := c.getReplica(1, 0)
 	response := c.call(1, &wire.Request{})
 	c.Advance(0)
-	require.NotEmpty(t, leader.leadership.readRounds)
+	require.NotEmpty(t, leader.leadership.reads.callbacks)
 	leader.getMachineLoop().Run(func() { panic(&engine.DamageError{Space: leader.store.space}) })
 	c.write(0, 1)
 	require.Nil(t, *response)

@@ -52,13 +52,13 @@ type replica struct {
 	role       raft.StateType // As of the last Ready.
 	leaderID   uint64         // The presumed leader, or 0.
 	leadership *leadership    // Invariant: not nil exactly if role is raft.StateLeader.
-	readRound  uint64         // The ID of the last ReadIndex round.
 	// heldPings wait for the result of the current term's election, until electionDeadline.
 	heldPings        []rpc.Call
 	electionDeadline time.Duration
 
 	timer            electionTimer
 	leaderSilence    leaderSilence
+	witness          witness
 	ticksSinceOutage int
 	recovery         *recovery.State
 	damage           damage
@@ -170,6 +170,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		return
 	}
 	r.recordLeaderContact(message.From)
+	r.witness.recordLeaderMessage(message)
 	if err := r.recovery.HandleLeaderMessage(message); err != nil {
 		r.logger.Warn("the replica has lost state", "error", err)
 	}
@@ -184,8 +185,9 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 	case r.isWaitingForAppendBudget(), r.disks.refusesAppends && len(message.Entries) > 0:
 	default:
 		r.droppedAppendSize = 0
-		r.discardForkAgainstLeader(message)
-		r.stepAppend(decodeMessage(message))
+		if r.resolveFork(message) {
+			r.stepAppend(decodeMessage(message))
+		}
 	}
 }
 
@@ -223,6 +225,7 @@ func (r *replica) step(message *raftpb.Message) {
 func (r *replica) send(message *wire.RaftMessage) {
 	message.Group, message.From = r.group, r.id
 	r.recovery.Stamp(message)
+	r.addWitness(message)
 	message.HasApplyBacklog = r.hasApplyBacklog()
 	message.IsShortOfMemory = r.shouldReportMemoryShortage()
 	message.RepairIndex, message.IsShuttingDown = r.getRepairIndex(), r.worker.isShuttingDown

@@ -198,7 +198,7 @@ func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor
 		}
 		successor := w.addReplica(installed, r.recovery)
 		successor.allowedBacklogLength, successor.addressedGeneration = successor.countUnappliedEntries(), r.addressedGeneration
-		successor.isLagging = r.isLagging
+		successor.isLagging, successor.witness = r.isLagging, r.witness
 		done(successor)
 	})
 }

@@ -81,10 +81,10 @@ type Replica interface {
 	RequestProposal()
 	// RequestUrgentProposal is RequestProposal for an entry that should not wait for the one in flight.
 	RequestUrgentProposal()
-	// ConfirmLeadership calls done once a quorum has acknowledged this leader after the call. It
-	// never calls done after StopLeading.
+	// ConfirmLeadership calls done once a quorum has acknowledged this leader after the call, and has shown no
+	// entry or confirmation that the leader has forgotten. Calls complete in order, and never after StopLeading.
 	ConfirmLeadership(done func())
-	// GetTerm returns what a client needs to confirm the leader itself, by asking the other voters.
+	// GetTerm returns the replica's Raft term.
 	GetTerm() *wire.ReplicaTerm
 	// HasFollowerShortOfMemory reports whether Config.IsShortOfMemory was recently true on the node of a follower.
 	HasFollowerShortOfMemory() bool

@@ -2,7 +2,8 @@
 //
 // Timestamps are unique across terms, because each term starts above the durable limit and issues
 // only below it. They follow real time, because a request is served only after a quorum has
-// confirmed the leader since the request arrived, unless its sender obtains that confirmation itself.
+// confirmed the leader since the request arrived. A leader that was restored with its memory, and has
+// forgotten timestamps, gets no confirmation from a follower that has confirmed those.
 // The package performs no I/O and runs on one loop.
 package oracle
 
@@ -36,8 +37,6 @@ type Group interface {
 	ProposeLimit(limit keyspace.Timestamp)
 	// ConfirmLeadership calls done once a quorum has acknowledged the leader after the call.
 	ConfirmLeadership(done func())
-	// GetTerm returns the leader's term and voters.
-	GetTerm() *wire.ReplicaTerm
 }
 
 // Oracle serves GetTimestampsRequest.
@@ -108,8 +107,6 @@ func (o *Oracle) HandleCall(call rpc.Call) {
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "timestamp count %d is not between 1 and %d", count, MaxCount))
 	case len(o.arrived)+len(o.confirming)+len(o.unreserved) >= maxQueueLength:
 		call.Fail(rpc.Errorf(wire.ErrorCode_OVERLOADED, "the oracle has %d waiting requests", maxQueueLength))
-	case call.Request.GetGetTimestamps().SenderConfirms:
-		o.serveCall(call)
 	default:
 		if o.arrived = append(o.arrived, call); len(o.arrived) == 1 && len(o.confirming) == 0 {
 			o.loop.Defer(o.confirmBatch)
@@ -155,9 +152,6 @@ func (o *Oracle) serveCall(call rpc.Call) {
 	}
 	o.next = end
 	response := &wire.GetTimestampsResponse{First: first}
-	if request.SenderConfirms {
-		response.Leader = o.group.GetTerm()
-	}
 	timestampProof := o.signer.AppendTimestampProof(nil, end-keyspace.TimestampStep)
 	call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}, TimestampProof: timestampProof})
 }

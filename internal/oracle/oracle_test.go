@@ -29,8 +29,6 @@ func startHarness(durableLimit keyspace.Timestamp) *harness {
 
 func (h *harness) ProposeLimit(limit keyspace.Timestamp) { h.proposals = append(h.proposals, limit) }
 
-func (h *harness) GetTerm() *wire.ReplicaTerm { return &wire.ReplicaTerm{Term: 1} }
-
 func (h *harness) ConfirmLeadership(done func()) { h.confirmations = append(h.confirmations, done) }
 
 func (h *harness) commitLimit() { h.SetDurableLimit(h.proposals[len(h.proposals)-1]) }
@@ -147,11 +145,14 @@ func TestQueueIsBoundedAndStopFailsIt(t *testing.T) {
 	}
 }
 
-func TestSenderThatConfirmsIsAnsweredAtOnceWithTheTerm(t *testing.T) {
-	h, r := startHarness(0), new(result)
+// A client of cluster version 4 sets field 3 to offer its own confirmation. It takes a response without a term as confirmed.
+func TestOracleConfirmsItselfForAnEarlierClient(t *testing.T) {
+	h, r, request := startHarness(0), new(result), new(wire.GetTimestampsRequest)
 	h.commitLimit()
-	body := &wire.Request_GetTimestamps{GetTimestamps: &wire.GetTimestampsRequest{Count: 1, SenderConfirms: true}}
-	h.HandleCall(rpc.Call{Request: &wire.Request{Id: 1, Body: body}, Responder: r})
-	require.Equal(t, uint64(1), r.response.GetTimestamps().GetLeader().GetTerm())
-	require.Empty(t, h.confirmations)
+	require.NoError(t, request.UnmarshalVT([]byte{1 << 3, 1, 3 << 3, 1}))
+	h.HandleCall(rpc.Call{Request: &wire.Request{Id: 1, Body: &wire.Request_GetTimestamps{GetTimestamps: request}}, Responder: r})
+	h.scheduler.Advance(0)
+	require.Nil(t, r.response)
+	h.completeConfirmation()
+	require.NotZero(t, r.response.GetTimestamps().GetFirst())
 }

@@ -73,6 +73,8 @@ func (s *State) hasLostState(request *wire.RaftMessage, matchIndex uint64, isEle
 	switch {
 	case matchIndex > request.Index, matchIndex > 0 && s.replica.LacksEntry(Position{request.LogTerm, request.Index}):
 		return true
+	case request.Checksums != nil && s.replica.Contradicts(request.Checksums):
+		return true
 	case request.Index == 0:
 		return slices.Contains(s.listVoters(), request.From) && !isElector
 	}

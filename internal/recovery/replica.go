@@ -12,9 +12,11 @@ func (p Position) IsBefore(other Position) bool {
 
 // Replica is what a State needs of its Raft replica. The log includes the writes that are not durable yet.
 type Replica struct {
-	ID            uint64
-	GetCommitted  func() Position
-	LacksEntry    func(Position) bool // False for a position that the log has truncated.
-	ListVoterSets func() [][]uint64   // Two in a joint configuration, and otherwise one.
+	ID           uint64
+	GetCommitted func() Position
+	LacksEntry   func(Position) bool // False for a position that the log has truncated.
+	// Contradicts reports whether the log has other content for one of the entries. It is not called with nil.
+	Contradicts   func(*wire.EntryChecksums) bool
+	ListVoterSets func() [][]uint64 // Two in a joint configuration, and otherwise one.
 	Send          func(*wire.RaftMessage)
 }

@@ -23,11 +23,9 @@ const (
 // fakeNode has the same view of every group.
 type fakeNode struct {
 	leader         string // The node leads if this is its own address.
-	term           uint64
-	fenceIndex     uint64
-	isDown         bool // Connections are refused.
-	isForeign      bool // The node belongs to another cluster.
-	isUnresponsive bool // Messages are dropped.
+	isDown         bool   // Connections are refused.
+	isForeign      bool   // The node belongs to another cluster.
+	isUnresponsive bool   // Messages are dropped.
 }
 
 type sentRequest struct {
@@ -45,7 +43,6 @@ type fakeCluster struct {
 	// serveRead, if set, replaces the leader's immediate reply to a read.
 	serveRead     func(rpc.Call)
 	lastTimestamp keyspace.Timestamp
-	voters        []uint64
 	delay         func() time.Duration
 	copyCount     func() int // How often a message is delivered.
 }
@@ -65,7 +62,6 @@ func newClusterWithoutMap(seed uint64, seeds ...string) *fakeCluster {
 		Scheduler:  eventloop.NewScheduler(seed),
 		nodes:      map[string]*fakeNode{"a": {}, "b": {}, "c": {}, "d": {}},
 		clusterMap: newClusterMap(1, 1, 2, 3),
-		voters:     []uint64{1, 2, 3},
 		delay:      func() time.Duration { return oneWayDelay },
 		copyCount:  func() int { return 1 },
 	}
@@ -109,8 +105,6 @@ func (c *fakeCluster) serve(address string, call rpc.Call) {
 		c.router.HandleDisconnect(address, errors.New("connection refused"))
 	case call.Request.GetGetClusterMap() != nil:
 		call.Reply(&wire.Response{Body: &wire.Response_ClusterMap{ClusterMap: c.clusterMap}})
-	case isTermRequest(call.Request):
-		call.Reply(&wire.Response{Body: &wire.Response_Term{Term: &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term, FenceIndex: node.fenceIndex}}})
 	case node.leader != address && !call.Request.Relay:
 		call.Fail(&wire.Error{Code: wire.ErrorCode_NOT_LEADER, LeaderAddress: node.leader})
 	case call.Request.GetGetTimestamps() != nil:
@@ -118,9 +112,6 @@ func (c *fakeCluster) serve(address string, call rpc.Call) {
 		first := max(c.lastTimestamp, body.Above) + keyspace.TimestampStep
 		c.lastTimestamp = first + uint64(body.Count-1)*keyspace.TimestampStep
 		response := &wire.GetTimestampsResponse{First: first}
-		if body.SenderConfirms {
-			response.Leader = &wire.ReplicaTerm{ReplicaId: getReplicaID(address), Term: node.term, FenceIndex: node.fenceIndex, Voters: c.voters}
-		}
 		call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: response}})
 	case isRead(call.Request) && c.serveRead != nil:
 		c.serveRead(call)
@@ -138,12 +129,9 @@ func (r responder) Respond(response *wire.Response) {
 	r.cluster.transmit(func() { r.cluster.router.HandleResponses(r.address, []*wire.Response{response}) })
 }
 
-func getReplicaID(address string) uint64 { return uint64(address[0]-'a') + 1 }
-
-func isTermRequest(request *wire.Request) bool { return request.GetGetTerm() != nil }
-func isRead(request *wire.Request) bool        { return request.GetRead() != nil }
-func isPing(request *wire.Request) bool        { return request.GetPing() != nil }
-func isMapRequest(request *wire.Request) bool  { return request.GetGetClusterMap() != nil }
+func isRead(request *wire.Request) bool       { return request.GetRead() != nil }
+func isPing(request *wire.Request) bool       { return request.GetPing() != nil }
+func isMapRequest(request *wire.Request) bool { return request.GetGetClusterMap() != nil }
 func isTimestampRequest(request *wire.Request) bool {
 	return request.GetGetTimestamps() != nil
 }

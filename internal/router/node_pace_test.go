@@ -60,12 +60,11 @@ func TestNodesOfAFleetShareABudgetOfPings(t *testing.T) {
 	requireSuccess(t, reads...)
 }
 
-func TestSlowTermsDoNotRepeatTheRequestToTheOracle(t *testing.T) {
+func TestSlowOracleGetsOneRequest(t *testing.T) {
 	c := newOverloadedCluster()
 	hasTimestamp := false
 	c.router.GetTimestamp(0, longTimeout, func(_ uint64, failure *wire.Error) { hasTimestamp = failure == nil })
 	c.Advance(5 * time.Second)
 	require.True(t, hasTimestamp)
-	require.Equal(t, 2, c.countSent(isTermRequest))
 	require.Equal(t, 1, c.countSent(isTimestampRequest), "requests to the oracle at a round trip of 1.5 s")
 }

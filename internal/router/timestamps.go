@@ -13,6 +13,10 @@ import (
 const (
 	// maxTimestampRequests limits the requests in flight, and so the oracle's load per router.
 	maxTimestampRequests = 2
+	// Up to maxSlowTimestampRequests are in flight while the latest is older than slowTimestampDelay. A request takes up to
+	// three round trips, so on a slow network the wait for another one would use up a caller's timeout.
+	maxSlowTimestampRequests = 8
+	slowTimestampDelay       = 500 * time.Millisecond
 	// maxTimestampBatch limits the count of one request.
 	maxTimestampBatch = 1 << 14
 )
@@ -25,10 +29,6 @@ type timestampBatcher struct {
 	inFlight        []*timestampBatch
 	isFlushDeferred bool
 	ignoresRestore  bool
-	// confirmationPauseEnd is the time until which the oracle is left to confirm its own leadership.
-	confirmationPauseEnd time.Duration
-	isExpedited          bool // See ExpediteTimestamp.
-	isOracleNear         bool // The oracle has once answered within minRoundTrip.
 	// recoveredTS is 0, or a timestamp from after the latest known recovery of the metadata group.
 	recoveredTS    *atomic.Uint64
 	nodeGeneration *uint64 // nil for a client.
@@ -36,6 +36,7 @@ type timestampBatcher struct {
 
 type timestampBatch struct {
 	waiters []timestampWaiter
+	sentAt  time.Duration
 }
 
 type timestampWaiter struct {
@@ -60,22 +61,23 @@ func (r *Router) GetTimestamp(above keyspace.Timestamp, timeout time.Duration, d
 }
 
 func (r *Router) deferTimestampFlush() {
-	if batcher := &r.timestamps; !batcher.isFlushDeferred && batcher.canFlush() {
+	if batcher := &r.timestamps; !batcher.isFlushDeferred && batcher.canFlush(r.loop.Now()) {
 		batcher.isFlushDeferred = true
 		r.loop.Defer(r.flushTimestamps)
 	}
 }
 
-func (b *timestampBatcher) canFlush() bool {
-	return len(b.queued) > 0 && len(b.inFlight) < maxTimestampRequests
+func (b *timestampBatcher) canFlush(now time.Duration) bool {
+	count := len(b.inFlight)
+	return len(b.queued) > 0 && (count < maxTimestampRequests || count < maxSlowTimestampRequests && now-b.inFlight[count-1].sentAt >= slowTimestampDelay)
 }
 
 func (r *Router) flushTimestamps() {
 	batcher := &r.timestamps
 	batcher.isFlushDeferred = false
-	for batcher.canFlush() {
+	for batcher.canFlush(r.loop.Now()) {
 		count := min(len(batcher.queued), maxTimestampBatch)
-		batch := &timestampBatch{waiters: slices.Clone(batcher.queued[:count])}
+		batch := &timestampBatch{waiters: slices.Clone(batcher.queued[:count]), sentAt: r.loop.Now()}
 		batcher.queued = slices.Delete(batcher.queued, 0, count)
 		batcher.inFlight = append(batcher.inFlight, batch)
 		r.requestTimestamps(batch)
@@ -90,7 +92,8 @@ func (r *Router) requestTimestamps(batch *timestampBatch) {
 		batch.waiters[index].startedAt, batch.waiters[index].linkDelay = waiter.startedAt+waiter.linkDelay, 0
 		body.Above, timeout = max(body.Above, waiter.above), max(timeout, waiter.timeout)
 	}
-	r.callOracle(body, timeout, func(response *wire.Response) {
+	request := &wire.Request{Group: keyspace.MetadataGroup, Body: &wire.Request_GetTimestamps{GetTimestamps: body}}
+	r.Call(request, timeout, func(response *wire.Response) {
 		r.timestamps.inFlight = slices.DeleteFunc(r.timestamps.inFlight, func(other *timestampBatch) bool { return other == batch })
 		r.deferTimestampFlush()
 		first, failure := r.ReadTimestamp(response)
@@ -127,6 +130,7 @@ func (r *Router) expireTimestampWaiters(now time.Duration) {
 	}
 	r.updateWaiterLinkDelays(r.timestamps.queued)
 	r.timestamps.queued = slices.DeleteFunc(r.timestamps.queued, expire)
+	r.deferTimestampFlush()
 }
 
 func (r *Router) updateWaiterLinkDelays(waiters []timestampWaiter) {

@@ -26,7 +26,7 @@ func (benchmarkPeer) HasFollowerShortOfMemory() bool { return false }
 
 func (benchmarkPeer) DescribeRefusal(reason string) string { return reason }
 func (benchmarkPeer) RequestUrgentProposal()               {}
-func (benchmarkPeer) ConfirmLeadership(func())             {}
+func (benchmarkPeer) ConfirmLeadership(done func())        { done() }
 
 func (benchmarkPeer) GetTerm() *wire.ReplicaTerm { return new(wire.ReplicaTerm) }
 

@@ -55,6 +55,7 @@ type harness struct {
 	labels           []string // Indexed by request ID - 1.
 
 	isPaused            bool // Entries and confirmations are withheld.
+	delaysReads         bool // See ConfirmLeadership.
 	isProposalRequested bool
 	entries             [][]byte
 	confirmations       []func()
@@ -113,7 +114,14 @@ func (h *harness) Send(request *wire.Request) {
 	h.output = append(h.output, fmt.Sprintf("to secondary: finalize %d as %v at=%d", finalize.StartTs, finalize.State, finalize.CommitTs))
 }
 
-func (h *harness) ConfirmLeadership(done func()) { h.confirmations = append(h.confirmations, done) }
+// ConfirmLeadership confirms a read at once, even while isPaused, unless delaysReads is set.
+func (h *harness) ConfirmLeadership(done func()) {
+	if !h.delaysReads && len(h.leader.leader.waiters[awaitsConfirmation]) > 0 {
+		done()
+	} else {
+		h.confirmations = append(h.confirmations, done)
+	}
+}
 
 func (h *harness) GetTimestamp(above keyspace.Timestamp, _ time.Duration, done func(keyspace.Timestamp, *wire.Error)) {
 	h.output = append(h.output, fmt.Sprintf("to oracle: above %d", above))
@@ -206,6 +214,8 @@ func (h *harness) runCommand(t *testing.T, data *datadriven.TestData) string {
 	switch data.Cmd {
 	case "pause", "resume":
 		h.isPaused = data.Cmd == "pause"
+	case "delay-reads":
+		h.delaysReads = true
 	case "apply-entry": // Requires pause.
 		entry := h.entries[0]
 		h.entries = h.entries[1:]

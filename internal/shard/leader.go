@@ -19,6 +19,7 @@ type request struct {
 	isPaced       bool // admitToDisk has counted the request.
 	isCharged     bool // The throttle has counted the request.
 	hasQueueEntry bool // The AcquireSpans request has been dispatched before.
+	isConfirmed   bool // A quorum has confirmed the leader since the request arrived.
 	// precedesOracleTS means that oracleSync.latestTS was issued after the request arrived.
 	precedesOracleTS bool
 	queriedStartTS   keyspace.Timestamp // The holder of the latest startHolderQuery.

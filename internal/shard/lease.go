@@ -10,7 +10,7 @@ import (
 // timestamps. It is renewed when half is used.
 const leaseSpan keyspace.Timestamp = 1 << 32
 
-// lease is the range of timestamps at which this term's leader may serve reads locally.
+// lease is the range of timestamps at which this term's leader may serve reads.
 type lease struct {
 	appliedEnd  keyspace.Timestamp
 	proposedEnd keyspace.Timestamp
@@ -67,6 +67,9 @@ func (l *leader) tryStartRead(r request, startTS, ts keyspace.Timestamp) bool {
 		l.waitForLease(r)
 		return false
 	}
-	l.observeTimestamp(ts)
-	return true
+	// ts is observed before the confirmation starts, so a leader that forgets ts also forgets that confirmation.
+	if l.observeTimestamp(ts); !r.isConfirmed {
+		l.waitForConfirmation(r)
+	}
+	return r.isConfirmed
 }

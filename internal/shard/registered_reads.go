@@ -8,6 +8,7 @@ import (
 
 // handleRegistryRead registers or lists the read tokens of a gateway transaction.
 func (l *leader) handleRegistryRead(r request, read *wire.ReadRequest) {
+	r.isConfirmed = r.isConfirmed || read.RegisteredToken != nil // The log confirms the leader before a registration is answered.
 	if !l.tryStartRead(r, read.Ts, read.Ts) {
 		return
 	}

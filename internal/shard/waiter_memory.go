@@ -9,7 +9,8 @@ import (
 )
 
 // This file bounds the memory of the requests that wait on the leaders of a node. A request is charged when it starts to
-// wait, and each sweep replaces the leader's charges with those of the requests that still wait, so nothing is refunded.
+// wait, and each sweep replaces the leader's charges with those of the requests that still wait. Only the wait for a
+// confirmation, through which every read passes, is refunded before that.
 
 const (
 	// waiterOverhead is the memory of a waiting request, in bytes, besides its keys and values.
@@ -45,7 +46,7 @@ type waiterAccount struct {
 // waiterCharge is one request's part of a waiterAccount, until the sweep after sweepCount.
 type waiterCharge struct {
 	sweepCount uint64
-	size       int32 // 0 if the request has never waited.
+	size       int32 // 0 if the request is not charged.
 	class      waiterClass
 	isDetached bool // The request does not alias a frame.
 }
@@ -117,6 +118,13 @@ func (l *leader) tryChargeWaiter(r *request, class waiterClass, size int) bool {
 		r.charge.class, r.charge.size, r.charge.sweepCount = class, int32(size), account.sweepCount
 	}
 	return hasRoom
+}
+
+// refundWaiter requires that r has waited since its last charge, so that the account includes it.
+func (l *leader) refundWaiter(r *request) {
+	l.config.Budgets.waiters.usages[r.charge.class].Add(-int64(r.charge.size))
+	l.waiterAccount.usages[r.charge.class] -= int64(r.charge.size)
+	r.charge = waiterCharge{isDetached: r.charge.isDetached}
 }
 
 // recountWaiters charges the requests that still wait.

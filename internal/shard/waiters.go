@@ -30,6 +30,8 @@ const (
 	awaitsOracleReply
 	awaitsNextOracleSync
 	awaitsIntents
+	awaitsConfirmation // In the order of their calls of ConfirmLeadership.
+	awaitsReadCapacity // Confirmed, but their connection is full or CanServe is false.
 	// The next two have dropped bodies, and wait for nothing else.
 	awaitsRepeatDeadline
 	awaitsRepeatRate // Ordered by deadline.

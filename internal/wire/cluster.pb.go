@@ -185,8 +185,6 @@ type GetTimestampsRequest struct {
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// The oracle first moves durably past this timestamp.
 	Above uint64 `protobuf:"varint,2,opt,name=above,proto3" json:"above,omitempty"`
-	// The leader answers without confirming its leadership, which the sender does with GetTermRequest.
-	SenderConfirms bool `protobuf:"varint,3,opt,name=sender_confirms,json=senderConfirms,proto3" json:"sender_confirms,omitempty"`
 	// The sender is a node, a restore or a backup. Others get RESTORE_INCOMPLETE during a restore.
 	IgnoresRestore bool `protobuf:"varint,4,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	// Set by a node, which the oracle refuses unless this is its own generation.
@@ -239,13 +237,6 @@ func (x *GetTimestampsRequest) GetAbove() uint64 {
 	return 0
 }
 
-func (x *GetTimestampsRequest) GetSenderConfirms() bool {
-	if x != nil {
-		return x.SenderConfirms
-	}
-	return false
-}
-
 func (x *GetTimestampsRequest) GetIgnoresRestore() bool {
 	if x != nil {
 		return x.IgnoresRestore
@@ -263,10 +254,7 @@ func (x *GetTimestampsRequest) GetNodeGeneration() uint64 {
 type GetTimestampsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The timestamps are first + i * keyspace.TimestampStep for i in [0, count).
-	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	// Set with sender_confirms. The timestamps are valid only if a majority of leader.voters, which
-	// may include the leader, has reported leader.term since the timestamps were requested.
-	Leader        *ReplicaTerm `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	First         uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,66 +296,17 @@ func (x *GetTimestampsResponse) GetFirst() uint64 {
 	return 0
 }
 
-func (x *GetTimestampsResponse) GetLeader() *ReplicaTerm {
-	if x != nil {
-		return x.Leader
-	}
-	return nil
-}
-
-// GetTermRequest asks a replica for its term. One that is not trusted answers UNAVAILABLE.
-type GetTermRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetTermRequest) Reset() {
-	*x = GetTermRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetTermRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetTermRequest) ProtoMessage() {}
-
-func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetTermRequest.ProtoReflect.Descriptor instead.
-func (*GetTermRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
-}
-
+// ReplicaTerm is the Raft term of a replica.
 type ReplicaTerm struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// The replica IDs of the applied configuration's voters. Set only by a leader.
-	Voters []uint64 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// As in RaftMessage. A replica with another fence than the leader may be the former process of a moved node.
-	FenceTerm     uint64 `protobuf:"varint,4,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	FenceIndex    uint64 `protobuf:"varint,5,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaTerm) Reset() {
 	*x = ReplicaTerm{}
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +318,7 @@ func (x *ReplicaTerm) String() string {
 func (*ReplicaTerm) ProtoMessage() {}
 
 func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[3]
+	mi := &file_wire_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,40 +331,12 @@ func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTerm.ProtoReflect.Descriptor instead.
 func (*ReplicaTerm) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ReplicaTerm) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
+	return file_wire_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaTerm) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
-	}
-	return 0
-}
-
-func (x *ReplicaTerm) GetVoters() []uint64 {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
-func (x *ReplicaTerm) GetFenceTerm() uint64 {
-	if x != nil {
-		return x.FenceTerm
-	}
-	return 0
-}
-
-func (x *ReplicaTerm) GetFenceIndex() uint64 {
-	if x != nil {
-		return x.FenceIndex
 	}
 	return 0
 }
@@ -445,7 +356,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +368,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[4]
+	mi := &file_wire_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +381,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PinRequest) GetClientId() uint64 {
@@ -514,7 +425,7 @@ type ReplicatedPin struct {
 
 func (x *ReplicatedPin) Reset() {
 	*x = ReplicatedPin{}
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +437,7 @@ func (x *ReplicatedPin) String() string {
 func (*ReplicatedPin) ProtoMessage() {}
 
 func (x *ReplicatedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[5]
+	mi := &file_wire_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +450,7 @@ func (x *ReplicatedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicatedPin.ProtoReflect.Descriptor instead.
 func (*ReplicatedPin) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicatedPin) GetClientId() uint64 {
@@ -589,7 +500,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +512,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[6]
+	mi := &file_wire_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +525,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreState) GetVersion() uint64 {
@@ -683,7 +594,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +606,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[7]
+	mi := &file_wire_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +619,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FenceRequest) GetTs() uint64 {
@@ -761,7 +672,7 @@ type FenceResponse struct {
 
 func (x *FenceResponse) Reset() {
 	*x = FenceResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +684,7 @@ func (x *FenceResponse) String() string {
 func (*FenceResponse) ProtoMessage() {}
 
 func (x *FenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[8]
+	mi := &file_wire_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +697,7 @@ func (x *FenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceResponse.ProtoReflect.Descriptor instead.
 func (*FenceResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FenceResponse) GetRestoreEnd() uint64 {
@@ -854,7 +765,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +777,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[9]
+	mi := &file_wire_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +790,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Watermarks) GetSafePoint() uint64 {
@@ -962,7 +873,7 @@ type GetClusterMapRequest struct {
 
 func (x *GetClusterMapRequest) Reset() {
 	*x = GetClusterMapRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +885,7 @@ func (x *GetClusterMapRequest) String() string {
 func (*GetClusterMapRequest) ProtoMessage() {}
 
 func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[10]
+	mi := &file_wire_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +898,7 @@ func (x *GetClusterMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterMapRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterMapRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetClusterMapRequest) GetKnownNodeCount() uint32 {
@@ -1023,7 +934,7 @@ type ClusterMap struct {
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +946,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[11]
+	mi := &file_wire_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +959,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterMap) GetClusterId() string {
@@ -1134,7 +1045,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1057,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[12]
+	mi := &file_wire_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1070,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1202,7 +1113,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1125,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[13]
+	mi := &file_wire_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1138,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -1268,7 +1179,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1191,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[14]
+	mi := &file_wire_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1204,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminRequest) GetBody() isAdminRequest_Body {
@@ -1522,7 +1433,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1445,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[15]
+	mi := &file_wire_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1458,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminResponse) GetBody() isAdminResponse_Body {
@@ -1680,7 +1591,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1603,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[16]
+	mi := &file_wire_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1616,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeRequest) GetSenderAddress() string {
@@ -1746,7 +1657,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1669,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[17]
+	mi := &file_wire_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1682,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1856,7 +1767,7 @@ type PrepareClusterRequest struct {
 
 func (x *PrepareClusterRequest) Reset() {
 	*x = PrepareClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1779,7 @@ func (x *PrepareClusterRequest) String() string {
 func (*PrepareClusterRequest) ProtoMessage() {}
 
 func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[18]
+	mi := &file_wire_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1792,7 @@ func (x *PrepareClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareClusterRequest.ProtoReflect.Descriptor instead.
 func (*PrepareClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PrepareClusterRequest) GetClusterMap() *ClusterMap {
@@ -1901,7 +1812,7 @@ type ActivateClusterRequest struct {
 
 func (x *ActivateClusterRequest) Reset() {
 	*x = ActivateClusterRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1824,7 @@ func (x *ActivateClusterRequest) String() string {
 func (*ActivateClusterRequest) ProtoMessage() {}
 
 func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[19]
+	mi := &file_wire_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1837,7 @@ func (x *ActivateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateClusterRequest.ProtoReflect.Descriptor instead.
 func (*ActivateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ActivateClusterRequest) GetClusterId() string {
@@ -1947,7 +1858,7 @@ type CancelPreparationRequest struct {
 
 func (x *CancelPreparationRequest) Reset() {
 	*x = CancelPreparationRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +1870,7 @@ func (x *CancelPreparationRequest) String() string {
 func (*CancelPreparationRequest) ProtoMessage() {}
 
 func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[20]
+	mi := &file_wire_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +1883,7 @@ func (x *CancelPreparationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPreparationRequest.ProtoReflect.Descriptor instead.
 func (*CancelPreparationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelPreparationRequest) GetClusterId() string {
@@ -1998,7 +1909,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +1921,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[21]
+	mi := &file_wire_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +1934,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -2071,7 +1982,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +1994,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[22]
+	mi := &file_wire_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2007,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetNodeReportRequest) GetNodeId() uint32 {
@@ -2133,7 +2044,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2056,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[23]
+	mi := &file_wire_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2069,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReport) GetNodeId() uint32 {
@@ -2256,7 +2167,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2179,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[24]
+	mi := &file_wire_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2192,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaReport) GetStatus() *ReplicaStatus {
@@ -2328,7 +2239,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2251,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[25]
+	mi := &file_wire_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2264,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardReport) GetRecordFloor() uint64 {
@@ -2507,7 +2418,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2430,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[26]
+	mi := &file_wire_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2443,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -2560,7 +2471,7 @@ type KeyPrefix struct {
 
 func (x *KeyPrefix) Reset() {
 	*x = KeyPrefix{}
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2483,7 @@ func (x *KeyPrefix) String() string {
 func (*KeyPrefix) ProtoMessage() {}
 
 func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[27]
+	mi := &file_wire_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2496,7 @@ func (x *KeyPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrefix.ProtoReflect.Descriptor instead.
 func (*KeyPrefix) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyPrefix) GetData() []byte {
@@ -2616,7 +2527,7 @@ type OldLock struct {
 
 func (x *OldLock) Reset() {
 	*x = OldLock{}
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2539,7 @@ func (x *OldLock) String() string {
 func (*OldLock) ProtoMessage() {}
 
 func (x *OldLock) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[28]
+	mi := &file_wire_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2552,7 @@ func (x *OldLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldLock.ProtoReflect.Descriptor instead.
 func (*OldLock) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OldLock) GetKey() *KeyPrefix {
@@ -2690,7 +2601,7 @@ type ContendedKey struct {
 
 func (x *ContendedKey) Reset() {
 	*x = ContendedKey{}
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2613,7 @@ func (x *ContendedKey) String() string {
 func (*ContendedKey) ProtoMessage() {}
 
 func (x *ContendedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[29]
+	mi := &file_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2626,7 @@ func (x *ContendedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedKey.ProtoReflect.Descriptor instead.
 func (*ContendedKey) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ContendedKey) GetKey() *KeyPrefix {
@@ -2747,7 +2658,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2670,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2683,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportResponse) GetWatermarks() *Watermarks {
@@ -2815,7 +2726,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2738,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2751,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2875,7 +2786,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2798,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2811,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2933,7 +2844,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +2856,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +2869,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryRequest) GetStep() isRecoveryRequest_Step {
@@ -3047,7 +2958,7 @@ type NodeInspection struct {
 
 func (x *NodeInspection) Reset() {
 	*x = NodeInspection{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +2970,7 @@ func (x *NodeInspection) String() string {
 func (*NodeInspection) ProtoMessage() {}
 
 func (x *NodeInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +2983,7 @@ func (x *NodeInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInspection.ProtoReflect.Descriptor instead.
 func (*NodeInspection) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeInspection) GetReport() *NodeReport {
@@ -3117,7 +3028,7 @@ type StartGenerationRequest struct {
 
 func (x *StartGenerationRequest) Reset() {
 	*x = StartGenerationRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3040,7 @@ func (x *StartGenerationRequest) String() string {
 func (*StartGenerationRequest) ProtoMessage() {}
 
 func (x *StartGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3053,7 @@ func (x *StartGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartGenerationRequest.ProtoReflect.Descriptor instead.
 func (*StartGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StartGenerationRequest) GetPromise() *GenerationPromise {
@@ -3184,7 +3095,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3107,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3120,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -3237,7 +3148,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3160,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3173,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -3287,7 +3198,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3210,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3223,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type ClusterStatus struct {
@@ -3344,7 +3255,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3267,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3280,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -3496,7 +3407,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3419,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3432,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -3622,7 +3533,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3545,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3558,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -3718,7 +3629,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3641,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3654,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Problem) GetDescription() string {
@@ -3780,7 +3691,7 @@ type MetadataState struct {
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3703,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3716,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -3875,7 +3786,7 @@ type NodeDowntimes struct {
 
 func (x *NodeDowntimes) Reset() {
 	*x = NodeDowntimes{}
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3798,7 @@ func (x *NodeDowntimes) String() string {
 func (*NodeDowntimes) ProtoMessage() {}
 
 func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3811,7 @@ func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntimes.ProtoReflect.Descriptor instead.
 func (*NodeDowntimes) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeDowntimes) GetNodes() []*NodeDowntime {
@@ -3921,7 +3832,7 @@ type NodeDowntime struct {
 
 func (x *NodeDowntime) Reset() {
 	*x = NodeDowntime{}
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +3844,7 @@ func (x *NodeDowntime) String() string {
 func (*NodeDowntime) ProtoMessage() {}
 
 func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +3857,7 @@ func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntime.ProtoReflect.Descriptor instead.
 func (*NodeDowntime) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeDowntime) GetNodeId() uint32 {
@@ -3981,7 +3892,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[46]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +3904,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[46]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +3917,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{46}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -4054,7 +3965,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[47]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +3977,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[47]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +3990,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{47}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -4100,27 +4011,17 @@ var File_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x15wire/generation.proto\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\x1a\x12wire/upgrade.proto\"\xdc\x01\n" +
+	"\x12wire/cluster.proto\x12\fprimakv.wire\x1a\x15wire/generation.proto\x1a\x11wire/health.proto\x1a\x0fwire/raft.proto\x1a\x12wire/upgrade.proto\"\xb9\x01\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\x12'\n" +
-	"\x0fsender_confirms\x18\x03 \x01(\bR\x0esenderConfirms\x12'\n" +
 	"\x0fignores_restore\x18\x04 \x01(\bR\x0eignoresRestore\x12,\n" +
 	"\x0fnode_generation\x18\x1f \x01(\x04H\x00R\x0enodeGeneration\x88\x01\x01B\x12\n" +
-	"\x10_node_generationJ\x04\b\x1e\x10\x1f\"f\n" +
+	"\x10_node_generationJ\x04\b\x03\x10\x04J\x04\b\x1e\x10\x1f\"9\n" +
 	"\x15GetTimestampsResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x121\n" +
-	"\x06leader\x18\x02 \x01(\v2\x19.primakv.wire.ReplicaTermR\x06leaderJ\x04\b\x1e\x10\x1f\"\x10\n" +
-	"\x0eGetTermRequest\"\x98\x01\n" +
-	"\vReplicaTerm\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1d\n" +
-	"\n" +
-	"fence_term\x18\x04 \x01(\x04R\tfenceTerm\x12\x1f\n" +
-	"\vfence_index\x18\x05 \x01(\x04R\n" +
-	"fenceIndex\"\x86\x01\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05firstJ\x04\b\x02\x10\x03J\x04\b\x1e\x10\x1f\"!\n" +
+	"\vReplicaTerm\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x86\x01\n" +
 	"\n" +
 	"PinRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x19\n" +
@@ -4463,161 +4364,159 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_wire_cluster_proto_goTypes = []any{
 	(RestorePhase)(0),                // 0: primakv.wire.RestorePhase
 	(NodeState)(0),                   // 1: primakv.wire.NodeState
 	(InitPhase)(0),                   // 2: primakv.wire.InitPhase
 	(*GetTimestampsRequest)(nil),     // 3: primakv.wire.GetTimestampsRequest
 	(*GetTimestampsResponse)(nil),    // 4: primakv.wire.GetTimestampsResponse
-	(*GetTermRequest)(nil),           // 5: primakv.wire.GetTermRequest
-	(*ReplicaTerm)(nil),              // 6: primakv.wire.ReplicaTerm
-	(*PinRequest)(nil),               // 7: primakv.wire.PinRequest
-	(*ReplicatedPin)(nil),            // 8: primakv.wire.ReplicatedPin
-	(*RestoreState)(nil),             // 9: primakv.wire.RestoreState
-	(*FenceRequest)(nil),             // 10: primakv.wire.FenceRequest
-	(*FenceResponse)(nil),            // 11: primakv.wire.FenceResponse
-	(*Watermarks)(nil),               // 12: primakv.wire.Watermarks
-	(*GetClusterMapRequest)(nil),     // 13: primakv.wire.GetClusterMapRequest
-	(*ClusterMap)(nil),               // 14: primakv.wire.ClusterMap
-	(*Node)(nil),                     // 15: primakv.wire.Node
-	(*Placement)(nil),                // 16: primakv.wire.Placement
-	(*AdminRequest)(nil),             // 17: primakv.wire.AdminRequest
-	(*AdminResponse)(nil),            // 18: primakv.wire.AdminResponse
-	(*ProbeRequest)(nil),             // 19: primakv.wire.ProbeRequest
-	(*ProbeResponse)(nil),            // 20: primakv.wire.ProbeResponse
-	(*PrepareClusterRequest)(nil),    // 21: primakv.wire.PrepareClusterRequest
-	(*ActivateClusterRequest)(nil),   // 22: primakv.wire.ActivateClusterRequest
-	(*CancelPreparationRequest)(nil), // 23: primakv.wire.CancelPreparationRequest
-	(*NodeIdentity)(nil),             // 24: primakv.wire.NodeIdentity
-	(*GetNodeReportRequest)(nil),     // 25: primakv.wire.GetNodeReportRequest
-	(*NodeReport)(nil),               // 26: primakv.wire.NodeReport
-	(*ReplicaReport)(nil),            // 27: primakv.wire.ReplicaReport
-	(*ShardReport)(nil),              // 28: primakv.wire.ShardReport
-	(*LatencyHistogram)(nil),         // 29: primakv.wire.LatencyHistogram
-	(*KeyPrefix)(nil),                // 30: primakv.wire.KeyPrefix
-	(*OldLock)(nil),                  // 31: primakv.wire.OldLock
-	(*ContendedKey)(nil),             // 32: primakv.wire.ContendedKey
-	(*ReportResponse)(nil),           // 33: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),      // 34: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),      // 35: primakv.wire.SetNodeStateRequest
-	(*RecoveryRequest)(nil),          // 36: primakv.wire.RecoveryRequest
-	(*NodeInspection)(nil),           // 37: primakv.wire.NodeInspection
-	(*StartGenerationRequest)(nil),   // 38: primakv.wire.StartGenerationRequest
-	(*GetChecksumRequest)(nil),       // 39: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),             // 40: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil),  // 41: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),            // 42: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),               // 43: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),              // 44: primakv.wire.GroupStatus
-	(*Problem)(nil),                  // 45: primakv.wire.Problem
-	(*MetadataState)(nil),            // 46: primakv.wire.MetadataState
-	(*NodeDowntimes)(nil),            // 47: primakv.wire.NodeDowntimes
-	(*NodeDowntime)(nil),             // 48: primakv.wire.NodeDowntime
-	(*RetentionState)(nil),           // 49: primakv.wire.RetentionState
-	(*TimestampSample)(nil),          // 50: primakv.wire.TimestampSample
-	(*PendingRecovery)(nil),          // 51: primakv.wire.PendingRecovery
-	(*RecoveryUpdate)(nil),           // 52: primakv.wire.RecoveryUpdate
-	(*FinalizeUpgradeRequest)(nil),   // 53: primakv.wire.FinalizeUpgradeRequest
-	(*NodeVersion)(nil),              // 54: primakv.wire.NodeVersion
-	(*GenerationPromise)(nil),        // 55: primakv.wire.GenerationPromise
-	(*DiskSpace)(nil),                // 56: primakv.wire.DiskSpace
-	(*NodeHealth)(nil),               // 57: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 58: primakv.wire.ReplicaStatus
-	(*FreezeRequest)(nil),            // 59: primakv.wire.FreezeRequest
-	(*ReplicaLog)(nil),               // 60: primakv.wire.ReplicaLog
-	(*GroupRestart)(nil),             // 61: primakv.wire.GroupRestart
-	(*UpgradeStatus)(nil),            // 62: primakv.wire.UpgradeStatus
-	(*LossReport)(nil),               // 63: primakv.wire.LossReport
-	(*LossReports)(nil),              // 64: primakv.wire.LossReports
+	(*ReplicaTerm)(nil),              // 5: primakv.wire.ReplicaTerm
+	(*PinRequest)(nil),               // 6: primakv.wire.PinRequest
+	(*ReplicatedPin)(nil),            // 7: primakv.wire.ReplicatedPin
+	(*RestoreState)(nil),             // 8: primakv.wire.RestoreState
+	(*FenceRequest)(nil),             // 9: primakv.wire.FenceRequest
+	(*FenceResponse)(nil),            // 10: primakv.wire.FenceResponse
+	(*Watermarks)(nil),               // 11: primakv.wire.Watermarks
+	(*GetClusterMapRequest)(nil),     // 12: primakv.wire.GetClusterMapRequest
+	(*ClusterMap)(nil),               // 13: primakv.wire.ClusterMap
+	(*Node)(nil),                     // 14: primakv.wire.Node
+	(*Placement)(nil),                // 15: primakv.wire.Placement
+	(*AdminRequest)(nil),             // 16: primakv.wire.AdminRequest
+	(*AdminResponse)(nil),            // 17: primakv.wire.AdminResponse
+	(*ProbeRequest)(nil),             // 18: primakv.wire.ProbeRequest
+	(*ProbeResponse)(nil),            // 19: primakv.wire.ProbeResponse
+	(*PrepareClusterRequest)(nil),    // 20: primakv.wire.PrepareClusterRequest
+	(*ActivateClusterRequest)(nil),   // 21: primakv.wire.ActivateClusterRequest
+	(*CancelPreparationRequest)(nil), // 22: primakv.wire.CancelPreparationRequest
+	(*NodeIdentity)(nil),             // 23: primakv.wire.NodeIdentity
+	(*GetNodeReportRequest)(nil),     // 24: primakv.wire.GetNodeReportRequest
+	(*NodeReport)(nil),               // 25: primakv.wire.NodeReport
+	(*ReplicaReport)(nil),            // 26: primakv.wire.ReplicaReport
+	(*ShardReport)(nil),              // 27: primakv.wire.ShardReport
+	(*LatencyHistogram)(nil),         // 28: primakv.wire.LatencyHistogram
+	(*KeyPrefix)(nil),                // 29: primakv.wire.KeyPrefix
+	(*OldLock)(nil),                  // 30: primakv.wire.OldLock
+	(*ContendedKey)(nil),             // 31: primakv.wire.ContendedKey
+	(*ReportResponse)(nil),           // 32: primakv.wire.ReportResponse
+	(*RegisterNodeRequest)(nil),      // 33: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),      // 34: primakv.wire.SetNodeStateRequest
+	(*RecoveryRequest)(nil),          // 35: primakv.wire.RecoveryRequest
+	(*NodeInspection)(nil),           // 36: primakv.wire.NodeInspection
+	(*StartGenerationRequest)(nil),   // 37: primakv.wire.StartGenerationRequest
+	(*GetChecksumRequest)(nil),       // 38: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),             // 39: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil),  // 40: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),            // 41: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),               // 42: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),              // 43: primakv.wire.GroupStatus
+	(*Problem)(nil),                  // 44: primakv.wire.Problem
+	(*MetadataState)(nil),            // 45: primakv.wire.MetadataState
+	(*NodeDowntimes)(nil),            // 46: primakv.wire.NodeDowntimes
+	(*NodeDowntime)(nil),             // 47: primakv.wire.NodeDowntime
+	(*RetentionState)(nil),           // 48: primakv.wire.RetentionState
+	(*TimestampSample)(nil),          // 49: primakv.wire.TimestampSample
+	(*PendingRecovery)(nil),          // 50: primakv.wire.PendingRecovery
+	(*RecoveryUpdate)(nil),           // 51: primakv.wire.RecoveryUpdate
+	(*FinalizeUpgradeRequest)(nil),   // 52: primakv.wire.FinalizeUpgradeRequest
+	(*NodeVersion)(nil),              // 53: primakv.wire.NodeVersion
+	(*GenerationPromise)(nil),        // 54: primakv.wire.GenerationPromise
+	(*DiskSpace)(nil),                // 55: primakv.wire.DiskSpace
+	(*NodeHealth)(nil),               // 56: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 57: primakv.wire.ReplicaStatus
+	(*FreezeRequest)(nil),            // 58: primakv.wire.FreezeRequest
+	(*ReplicaLog)(nil),               // 59: primakv.wire.ReplicaLog
+	(*GroupRestart)(nil),             // 60: primakv.wire.GroupRestart
+	(*UpgradeStatus)(nil),            // 61: primakv.wire.UpgradeStatus
+	(*LossReport)(nil),               // 62: primakv.wire.LossReport
+	(*LossReports)(nil),              // 63: primakv.wire.LossReports
 }
 var file_wire_cluster_proto_depIdxs = []int32{
-	6,  // 0: primakv.wire.GetTimestampsResponse.leader:type_name -> primakv.wire.ReplicaTerm
-	0,  // 1: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
-	15, // 2: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
-	16, // 3: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	51, // 4: primakv.wire.ClusterMap.pending_recovery:type_name -> primakv.wire.PendingRecovery
-	1,  // 5: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	19, // 6: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	21, // 7: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	22, // 8: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	25, // 9: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	36, // 10: primakv.wire.AdminRequest.recovery:type_name -> primakv.wire.RecoveryRequest
-	39, // 11: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	23, // 12: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	26, // 13: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	34, // 14: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	35, // 15: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	41, // 16: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	52, // 17: primakv.wire.AdminRequest.update_recovery:type_name -> primakv.wire.RecoveryUpdate
-	53, // 18: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
-	20, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	26, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	37, // 21: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
-	40, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	33, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	14, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	42, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 26: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	54, // 27: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
-	14, // 28: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 29: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	14, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 31: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
-	27, // 32: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	56, // 33: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
-	57, // 34: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	54, // 35: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	58, // 36: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	28, // 37: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	29, // 38: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	31, // 39: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	32, // 40: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	30, // 41: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	30, // 42: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	30, // 43: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	12, // 44: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	14, // 45: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	54, // 46: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
-	1,  // 47: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	59, // 48: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
-	55, // 49: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
-	38, // 50: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
-	26, // 51: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
-	14, // 52: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 53: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
-	60, // 54: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	55, // 55: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	14, // 56: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	61, // 57: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	43, // 58: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	44, // 59: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	44, // 60: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	12, // 61: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	45, // 62: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	62, // 63: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	63, // 64: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 65: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	57, // 66: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	56, // 67: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
-	54, // 68: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	58, // 69: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	28, // 70: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	14, // 71: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	49, // 72: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	9,  // 73: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	47, // 74: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	64, // 75: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	48, // 76: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	12, // 77: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	50, // 78: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	50, // 79: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	8,  // 80: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	0,  // 0: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
+	14, // 1: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
+	15, // 2: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
+	50, // 3: primakv.wire.ClusterMap.pending_recovery:type_name -> primakv.wire.PendingRecovery
+	1,  // 4: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	18, // 5: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	20, // 6: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	21, // 7: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	24, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	35, // 9: primakv.wire.AdminRequest.recovery:type_name -> primakv.wire.RecoveryRequest
+	38, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	22, // 11: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	25, // 12: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	33, // 13: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	34, // 14: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	40, // 15: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	51, // 16: primakv.wire.AdminRequest.update_recovery:type_name -> primakv.wire.RecoveryUpdate
+	52, // 17: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
+	19, // 18: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	25, // 19: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	36, // 20: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
+	39, // 21: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	32, // 22: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	13, // 23: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 24: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 25: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	53, // 26: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
+	13, // 27: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 28: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	13, // 29: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	54, // 30: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
+	26, // 31: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	55, // 32: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
+	56, // 33: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	53, // 34: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	57, // 35: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	27, // 36: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	28, // 37: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	30, // 38: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	31, // 39: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	29, // 40: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	29, // 41: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	29, // 42: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	11, // 43: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	13, // 44: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	53, // 45: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 46: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	58, // 47: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
+	54, // 48: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
+	37, // 49: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
+	25, // 50: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	13, // 51: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	54, // 52: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	59, // 53: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	54, // 54: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	13, // 55: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	60, // 56: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	42, // 57: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	43, // 58: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	43, // 59: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 60: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	44, // 61: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	61, // 62: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	62, // 63: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 64: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	56, // 65: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	55, // 66: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	53, // 67: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	57, // 68: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 69: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 70: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	48, // 71: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 72: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	46, // 73: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	63, // 74: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	47, // 75: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 76: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	49, // 77: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	49, // 78: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	7,  // 79: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4630,7 +4529,7 @@ func file_wire_cluster_proto_init() {
 	file_wire_raft_proto_init()
 	file_wire_upgrade_proto_init()
 	file_wire_cluster_proto_msgTypes[0].OneofWrappers = []any{}
-	file_wire_cluster_proto_msgTypes[14].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),
 		(*AdminRequest_ActivateCluster)(nil),
@@ -4645,7 +4544,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminRequest_UpdateRecovery)(nil),
 		(*AdminRequest_FinalizeUpgrade)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[15].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[14].OneofWrappers = []any{
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Inspection)(nil),
@@ -4654,7 +4553,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminResponse_ClusterMap)(nil),
 		(*AdminResponse_ClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[33].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[32].OneofWrappers = []any{
 		(*RecoveryRequest_Inspect)(nil),
 		(*RecoveryRequest_Freeze)(nil),
 		(*RecoveryRequest_Withdraw)(nil),
@@ -4666,7 +4565,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

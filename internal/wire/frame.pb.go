@@ -288,7 +288,6 @@ type Request struct {
 	//	*Request_Pin
 	//	*Request_SetRestoreState
 	//	*Request_Ping
-	//	*Request_GetTerm
 	//	*Request_GetClusterMap
 	//	*Request_Admin
 	Body          isRequest_Body `protobuf_oneof:"body"`
@@ -586,15 +585,6 @@ func (x *Request) GetPing() *PingRequest {
 	return nil
 }
 
-func (x *Request) GetGetTerm() *GetTermRequest {
-	if x != nil {
-		if x, ok := x.Body.(*Request_GetTerm); ok {
-			return x.GetTerm
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetGetClusterMap() *GetClusterMapRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetClusterMap); ok {
@@ -722,11 +712,6 @@ type Request_Ping struct {
 	Ping *PingRequest `protobuf:"bytes,21,opt,name=ping,proto3,oneof"`
 }
 
-type Request_GetTerm struct {
-	// Served by any replica.
-	GetTerm *GetTermRequest `protobuf:"bytes,22,opt,name=get_term,json=getTerm,proto3,oneof"`
-}
-
 type Request_GetClusterMap struct {
 	// Served by any node.
 	GetClusterMap *GetClusterMapRequest `protobuf:"bytes,19,opt,name=get_cluster_map,json=getClusterMap,proto3,oneof"`
@@ -786,8 +771,6 @@ func (*Request_Pin) isRequest_Body() {}
 func (*Request_SetRestoreState) isRequest_Body() {}
 
 func (*Request_Ping) isRequest_Body() {}
-
-func (*Request_GetTerm) isRequest_Body() {}
 
 func (*Request_GetClusterMap) isRequest_Body() {}
 
@@ -861,7 +844,6 @@ type Response struct {
 	//	*Response_Locks
 	//	*Response_ClusterMap
 	//	*Response_Admin
-	//	*Response_Term
 	//	*Response_Watch
 	//	*Response_RestoreState
 	//	*Response_Fence
@@ -1001,15 +983,6 @@ func (x *Response) GetAdmin() *AdminResponse {
 	return nil
 }
 
-func (x *Response) GetTerm() *ReplicaTerm {
-	if x != nil {
-		if x, ok := x.Body.(*Response_Term); ok {
-			return x.Term
-		}
-	}
-	return nil
-}
-
 func (x *Response) GetWatch() *WatchResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Watch); ok {
@@ -1096,10 +1069,6 @@ type Response_Admin struct {
 	Admin *AdminResponse `protobuf:"bytes,9,opt,name=admin,proto3,oneof"`
 }
 
-type Response_Term struct {
-	Term *ReplicaTerm `protobuf:"bytes,10,opt,name=term,proto3,oneof"`
-}
-
 type Response_Watch struct {
 	Watch *WatchResponse `protobuf:"bytes,50,opt,name=watch,proto3,oneof"`
 }
@@ -1138,8 +1107,6 @@ func (*Response_Locks) isResponse_Body() {}
 func (*Response_ClusterMap) isResponse_Body() {}
 
 func (*Response_Admin) isResponse_Body() {}
-
-func (*Response_Term) isResponse_Body() {}
 
 func (*Response_Watch) isResponse_Body() {}
 
@@ -1388,7 +1355,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x81\x0f\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xcc\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -1423,13 +1390,12 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x0eget_timestamps\x18\x0f \x01(\v2\".primakv.wire.GetTimestampsRequestH\x00R\rgetTimestamps\x12,\n" +
 	"\x03pin\x18\x12 \x01(\v2\x18.primakv.wire.PinRequestH\x00R\x03pin\x12H\n" +
 	"\x11set_restore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\x0fsetRestoreState\x12/\n" +
-	"\x04ping\x18\x15 \x01(\v2\x19.primakv.wire.PingRequestH\x00R\x04ping\x129\n" +
-	"\bget_term\x18\x16 \x01(\v2\x1c.primakv.wire.GetTermRequestH\x00R\agetTerm\x12L\n" +
+	"\x04ping\x18\x15 \x01(\v2\x19.primakv.wire.PingRequestH\x00R\x04ping\x12L\n" +
 	"\x0fget_cluster_map\x18\x13 \x01(\v2\".primakv.wire.GetClusterMapRequestH\x00R\rgetClusterMap\x122\n" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
-	"\x04body\"4\n" +
+	"\x04bodyJ\x04\b\x16\x10\x17\"4\n" +
 	"\vPingRequest\x12%\n" +
-	"\x0eaccepts_closed\x18\x01 \x01(\bR\racceptsClosed\"\xb8\a\n" +
+	"\x0eaccepts_closed\x18\x01 \x01(\bR\racceptsClosed\"\x8d\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1444,9 +1410,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05locks\x18\a \x01(\v2\x1f.primakv.wire.ListLocksResponseH\x00R\x05locks\x12;\n" +
 	"\vcluster_map\x18\b \x01(\v2\x18.primakv.wire.ClusterMapH\x00R\n" +
 	"clusterMap\x123\n" +
-	"\x05admin\x18\t \x01(\v2\x1b.primakv.wire.AdminResponseH\x00R\x05admin\x12/\n" +
-	"\x04term\x18\n" +
-	" \x01(\v2\x19.primakv.wire.ReplicaTermH\x00R\x04term\x123\n" +
+	"\x05admin\x18\t \x01(\v2\x1b.primakv.wire.AdminResponseH\x00R\x05admin\x123\n" +
 	"\x05watch\x182 \x01(\v2\x1b.primakv.wire.WatchResponseH\x00R\x05watch\x12A\n" +
 	"\rrestore_state\x18\x1e \x01(\v2\x1a.primakv.wire.RestoreStateH\x00R\frestoreState\x123\n" +
 	"\x05fence\x18\x1f \x01(\v2\x1b.primakv.wire.FenceResponseH\x00R\x05fence\x12B\n" +
@@ -1455,7 +1419,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"settlement\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
 	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
-	"\x04body\"l\n" +
+	"\x04bodyJ\x04\b\n" +
+	"\x10\v\"l\n" +
 	"\x0eForwardRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
@@ -1551,21 +1516,19 @@ var file_wire_frame_proto_goTypes = []any{
 	(*GetTimestampsRequest)(nil),       // 30: primakv.wire.GetTimestampsRequest
 	(*PinRequest)(nil),                 // 31: primakv.wire.PinRequest
 	(*RestoreState)(nil),               // 32: primakv.wire.RestoreState
-	(*GetTermRequest)(nil),             // 33: primakv.wire.GetTermRequest
-	(*GetClusterMapRequest)(nil),       // 34: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 35: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 36: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 37: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 38: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 39: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 40: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 41: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 42: primakv.wire.AdminResponse
-	(*ReplicaTerm)(nil),                // 43: primakv.wire.ReplicaTerm
-	(*WatchResponse)(nil),              // 44: primakv.wire.WatchResponse
-	(*FenceResponse)(nil),              // 45: primakv.wire.FenceResponse
-	(*SettlementResponse)(nil),         // 46: primakv.wire.SettlementResponse
-	(TxnState)(0),                      // 47: primakv.wire.TxnState
+	(*GetClusterMapRequest)(nil),       // 33: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 34: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 35: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 36: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 37: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 38: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 39: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 40: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 41: primakv.wire.AdminResponse
+	(*WatchResponse)(nil),              // 42: primakv.wire.WatchResponse
+	(*FenceResponse)(nil),              // 43: primakv.wire.FenceResponse
+	(*SettlementResponse)(nil),         // 44: primakv.wire.SettlementResponse
+	(TxnState)(0),                      // 45: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1597,31 +1560,29 @@ var file_wire_frame_proto_depIdxs = []int32{
 	31, // 26: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
 	32, // 27: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
 	4,  // 28: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	33, // 29: primakv.wire.Request.get_term:type_name -> primakv.wire.GetTermRequest
-	34, // 30: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	35, // 31: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	8,  // 32: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	36, // 33: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	37, // 34: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	38, // 35: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	39, // 36: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	40, // 37: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	41, // 38: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	42, // 39: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	43, // 40: primakv.wire.Response.term:type_name -> primakv.wire.ReplicaTerm
-	44, // 41: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
-	32, // 42: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
-	45, // 43: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
-	46, // 44: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
-	7,  // 45: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	47, // 46: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	8,  // 47: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 48: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	33, // 29: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	34, // 30: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	8,  // 31: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	35, // 32: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	36, // 33: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	37, // 34: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	38, // 35: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	39, // 36: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	40, // 37: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 38: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	42, // 39: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	32, // 40: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
+	43, // 41: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
+	44, // 42: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
+	7,  // 43: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	45, // 44: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 45: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 46: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1662,7 +1623,6 @@ func file_wire_frame_proto_init() {
 		(*Request_Pin)(nil),
 		(*Request_SetRestoreState)(nil),
 		(*Request_Ping)(nil),
-		(*Request_GetTerm)(nil),
 		(*Request_GetClusterMap)(nil),
 		(*Request_Admin)(nil),
 	}
@@ -1674,7 +1634,6 @@ func file_wire_frame_proto_init() {
 		(*Response_Locks)(nil),
 		(*Response_ClusterMap)(nil),
 		(*Response_Admin)(nil),
-		(*Response_Term)(nil),
 		(*Response_Watch)(nil),
 		(*Response_RestoreState)(nil),
 		(*Response_Fence)(nil),

@@ -391,11 +391,15 @@ type RaftMessage struct {
 	// If not 0: a process of the recipient's node, and a time that its clock has reached unless it was interrupted.
 	RecipientProcessId uint32 `protobuf:"fixed32,65,opt,name=recipient_process_id,json=recipientProcessId,proto3" json:"recipient_process_id,omitempty"`
 	MinRecipientTimeMs uint64 `protobuf:"varint,66,opt,name=min_recipient_time_ms,json=minRecipientTimeMs,proto3" json:"min_recipient_time_ms,omitempty"`
-	// In an append whose log_term is an earlier term: the entries through index. In a vote or pre-vote response: the
-	// sender's last entries within the candidate's log.
-	Checksums     *EntryChecksums `protobuf:"bytes,72,opt,name=checksums,proto3" json:"checksums,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In an append: the entries through index. In a vote or pre-vote response: the sender's last entries within the
+	// candidate's log. In an append or heartbeat response: the sender's last entries, if they are of term.
+	Checksums *EntryChecksums `protobuf:"bytes,72,opt,name=checksums,proto3" json:"checksums,omitempty"`
+	// In an append or heartbeat: the leader's latest round. In their responses: the highest that the sender has received in term.
+	ReadRound *ReadRound `protobuf:"bytes,80,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	// In a heartbeat response: the highest index of the sender's accepting append responses in term.
+	AcknowledgedIndex uint64 `protobuf:"varint,81,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -694,6 +698,84 @@ func (x *RaftMessage) GetChecksums() *EntryChecksums {
 	return nil
 }
 
+func (x *RaftMessage) GetReadRound() *ReadRound {
+	if x != nil {
+		return x.ReadRound
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetAcknowledgedIndex() uint64 {
+	if x != nil {
+		return x.AcknowledgedIndex
+	}
+	return 0
+}
+
+// ReadRound is a round of heartbeats that confirms a leader.
+type ReadRound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the rounds of one term, from 1.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Tells a round from one with the same number, which the leader has started before its rollback.
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The leader's last entry at the start of the round.
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRound) Reset() {
+	*x = ReadRound{}
+	mi := &file_wire_raft_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRound) ProtoMessage() {}
+
+func (x *ReadRound) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
+func (*ReadRound) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReadRound) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ReadRound) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ReadRound) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // The content of consecutive entries of one term.
 type EntryChecksums struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -707,7 +789,7 @@ type EntryChecksums struct {
 
 func (x *EntryChecksums) Reset() {
 	*x = EntryChecksums{}
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +801,7 @@ func (x *EntryChecksums) String() string {
 func (*EntryChecksums) ProtoMessage() {}
 
 func (x *EntryChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +814,7 @@ func (x *EntryChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryChecksums.ProtoReflect.Descriptor instead.
 func (*EntryChecksums) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EntryChecksums) GetTerm() uint64 {
@@ -769,7 +851,7 @@ type NodeFence struct {
 
 func (x *NodeFence) Reset() {
 	*x = NodeFence{}
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +863,7 @@ func (x *NodeFence) String() string {
 func (*NodeFence) ProtoMessage() {}
 
 func (x *NodeFence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +876,7 @@ func (x *NodeFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeFence.ProtoReflect.Descriptor instead.
 func (*NodeFence) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{2}
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeFence) GetNodeId() uint32 {
@@ -830,7 +912,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +924,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +937,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{3}
+	return file_wire_raft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -903,7 +985,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +997,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1010,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{4}
+	return file_wire_raft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1003,7 +1085,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1097,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1110,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+	return file_wire_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -1083,7 +1165,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1177,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1190,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+	return file_wire_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordRequest) GetPageId() uint64 {
@@ -1161,7 +1243,7 @@ type RecordResponse struct {
 
 func (x *RecordResponse) Reset() {
 	*x = RecordResponse{}
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1255,7 @@ func (x *RecordResponse) String() string {
 func (*RecordResponse) ProtoMessage() {}
 
 func (x *RecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1268,7 @@ func (x *RecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordResponse.ProtoReflect.Descriptor instead.
 func (*RecordResponse) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{7}
+	return file_wire_raft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordResponse) GetPageId() uint64 {
@@ -1238,7 +1320,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_wire_raft_proto_msgTypes[8]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1332,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[8]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1345,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{8}
+	return file_wire_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordPage) GetState() *ReplicaState {
@@ -1298,7 +1380,7 @@ type ChangeStep struct {
 
 func (x *ChangeStep) Reset() {
 	*x = ChangeStep{}
-	mi := &file_wire_raft_proto_msgTypes[9]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1392,7 @@ func (x *ChangeStep) String() string {
 func (*ChangeStep) ProtoMessage() {}
 
 func (x *ChangeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[9]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1405,7 @@ func (x *ChangeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStep.ProtoReflect.Descriptor instead.
 func (*ChangeStep) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{9}
+	return file_wire_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeStep) GetStart() []byte {
@@ -1379,7 +1461,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_wire_raft_proto_msgTypes[10]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1473,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[10]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1486,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{10}
+	return file_wire_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaState) GetFormatVersion() uint32 {
@@ -1571,7 +1653,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_raft_proto_msgTypes[11]
+	mi := &file_wire_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1665,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[11]
+	mi := &file_wire_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1678,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{11}
+	return file_wire_raft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogRecord) GetFormatVersion() uint32 {
@@ -1721,7 +1803,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_raft_proto_msgTypes[12]
+	mi := &file_wire_raft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1815,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[12]
+	mi := &file_wire_raft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1828,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{12}
+	return file_wire_raft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1900,7 +1982,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x95\f\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xfc\f\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1948,7 +2030,15 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x0esender_time_ms\x18@ \x01(\x04R\fsenderTimeMs\x120\n" +
 	"\x14recipient_process_id\x18A \x01(\aR\x12recipientProcessId\x121\n" +
 	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMs\x12:\n" +
-	"\tchecksums\x18H \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksumsJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"]\n" +
+	"\tchecksums\x18H \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksums\x126\n" +
+	"\n" +
+	"read_round\x18P \x01(\v2\x17.primakv.wire.ReadRoundR\treadRound\x12-\n" +
+	"\x12acknowledged_index\x18Q \x01(\x04R\x11acknowledgedIndexJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"X\n" +
+	"\tReadRound\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"]\n" +
 	"\x0eEntryChecksums\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2125,7 +2215,7 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_raft_proto_goTypes = []any{
 	(FollowerLag)(0),       // 0: primakv.wire.FollowerLag
 	(RaftMessageType)(0),   // 1: primakv.wire.RaftMessageType
@@ -2133,46 +2223,48 @@ var file_wire_raft_proto_goTypes = []any{
 	(SnapshotResult)(0),    // 3: primakv.wire.SnapshotResult
 	(ReplicaRole)(0),       // 4: primakv.wire.ReplicaRole
 	(*RaftMessage)(nil),    // 5: primakv.wire.RaftMessage
-	(*EntryChecksums)(nil), // 6: primakv.wire.EntryChecksums
-	(*NodeFence)(nil),      // 7: primakv.wire.NodeFence
-	(*RaftEntry)(nil),      // 8: primakv.wire.RaftEntry
-	(*SnapshotChunk)(nil),  // 9: primakv.wire.SnapshotChunk
-	(*SnapshotAck)(nil),    // 10: primakv.wire.SnapshotAck
-	(*RecordRequest)(nil),  // 11: primakv.wire.RecordRequest
-	(*RecordResponse)(nil), // 12: primakv.wire.RecordResponse
-	(*RecordPage)(nil),     // 13: primakv.wire.RecordPage
-	(*ChangeStep)(nil),     // 14: primakv.wire.ChangeStep
-	(*ReplicaState)(nil),   // 15: primakv.wire.ReplicaState
-	(*LogRecord)(nil),      // 16: primakv.wire.LogRecord
-	(*ReplicaStatus)(nil),  // 17: primakv.wire.ReplicaStatus
-	(*HealthProbe)(nil),    // 18: primakv.wire.HealthProbe
+	(*ReadRound)(nil),      // 6: primakv.wire.ReadRound
+	(*EntryChecksums)(nil), // 7: primakv.wire.EntryChecksums
+	(*NodeFence)(nil),      // 8: primakv.wire.NodeFence
+	(*RaftEntry)(nil),      // 9: primakv.wire.RaftEntry
+	(*SnapshotChunk)(nil),  // 10: primakv.wire.SnapshotChunk
+	(*SnapshotAck)(nil),    // 11: primakv.wire.SnapshotAck
+	(*RecordRequest)(nil),  // 12: primakv.wire.RecordRequest
+	(*RecordResponse)(nil), // 13: primakv.wire.RecordResponse
+	(*RecordPage)(nil),     // 14: primakv.wire.RecordPage
+	(*ChangeStep)(nil),     // 15: primakv.wire.ChangeStep
+	(*ReplicaState)(nil),   // 16: primakv.wire.ReplicaState
+	(*LogRecord)(nil),      // 17: primakv.wire.LogRecord
+	(*ReplicaStatus)(nil),  // 18: primakv.wire.ReplicaStatus
+	(*HealthProbe)(nil),    // 19: primakv.wire.HealthProbe
 }
 var file_wire_raft_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
-	8,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	9,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
 	2,  // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
-	7,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
-	9,  // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
-	10, // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
-	18, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
+	8,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
+	10, // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
+	11, // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
+	19, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
 	0,  // 7: primakv.wire.RaftMessage.recipient_lag:type_name -> primakv.wire.FollowerLag
-	11, // 8: primakv.wire.RaftMessage.record_request:type_name -> primakv.wire.RecordRequest
-	12, // 9: primakv.wire.RaftMessage.record_response:type_name -> primakv.wire.RecordResponse
-	6,  // 10: primakv.wire.RaftMessage.checksums:type_name -> primakv.wire.EntryChecksums
-	15, // 11: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	3,  // 12: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	15, // 13: primakv.wire.RecordPage.state:type_name -> primakv.wire.ReplicaState
-	7,  // 14: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
-	14, // 15: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
-	6,  // 16: primakv.wire.ReplicaState.checksums:type_name -> primakv.wire.EntryChecksums
-	8,  // 17: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	7,  // 18: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
-	4,  // 19: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 8: primakv.wire.RaftMessage.record_request:type_name -> primakv.wire.RecordRequest
+	13, // 9: primakv.wire.RaftMessage.record_response:type_name -> primakv.wire.RecordResponse
+	7,  // 10: primakv.wire.RaftMessage.checksums:type_name -> primakv.wire.EntryChecksums
+	6,  // 11: primakv.wire.RaftMessage.read_round:type_name -> primakv.wire.ReadRound
+	16, // 12: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	3,  // 13: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	16, // 14: primakv.wire.RecordPage.state:type_name -> primakv.wire.ReplicaState
+	8,  // 15: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
+	15, // 16: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
+	7,  // 17: primakv.wire.ReplicaState.checksums:type_name -> primakv.wire.EntryChecksums
+	9,  // 18: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	8,  // 19: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
+	4,  // 20: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -2187,7 +2279,7 @@ func file_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,10 +117,10 @@ func (s *stormCluster) listLockedKeys(startTS keyspace.Timestamp) (keys [][]byte
 // transactions read the head of the queue, each at its own timestamp, and resolveCount callers resolve it. runStorm returns the
 // keys that are still locked after stormDuration. It then requires that the claim neither commits nor causes a conflict.
 func (s *stormCluster) runStorm(readerCount, resolveCount int) (lockedKeys [][]byte) {
-	s.scheduler.Advance(2 * stormLockTTL) // The sweeps of the idle shards end.
 	nextValue, claimant := fmt.Sprint(s.scheduler.Now()), s.startClientWithShare(neverDelegate)
 	earlierWriter := s.beginRewrite(s.resolvers[0], nextValue)
 	claim := s.beginRewrite(claimant, "claimed")
+	s.scheduler.Advance(2 * stormLockTTL) // The sweeps of the idle shards end.
 	s.requireSuccess(func(done func(error)) { claim.Prepare(done) })
 	prepared := claim.Prepared()
 	claimant.kill(true)

@@ -32,12 +32,12 @@ func TestRoundTrips(t *testing.T) {
 		direct, delegated float64
 		getBody           func(key string) []step
 	}{
-		{"one shard", 3, 5, func(key string) []step { return []step{newConditionalStep(history.Put, key)} }},
+		{"one shard", 4, 6, func(key string) []step { return []step{newConditionalStep(history.Put, key)} }},
 		{"conditional writes", 4, 5, func(key string) []step { return addWrites(newConditionalStep(history.Put, key)) }},
-		{"one read", 5, 7, func(key string) []step { return addWrites(newAppendStep(key)) }},
-		{"validated read", 6, 8, func(key string) []step { return addWrites(newReadStep(key)) }},
-		{"scan and read", 6, 9, func(key string) []step { return addWrites(scan, newAppendStep(key)) }},
-		{"two reads", 6, 9, func(key string) []step { return addWrites(newAppendStep(key), newAppendStep(key+"/second")) }},
+		{"one read", 6, 8, func(key string) []step { return addWrites(newAppendStep(key)) }},
+		{"validated read", 8, 10, func(key string) []step { return addWrites(newReadStep(key)) }},
+		{"scan and read", 8, 11, func(key string) []step { return addWrites(scan, newAppendStep(key)) }},
+		{"two reads", 8, 11, func(key string) []step { return addWrites(newAppendStep(key), newAppendStep(key+"/second")) }},
 	} {
 		require.InDelta(t, test.direct, float64(s.measureMedian(t, neverDelegate, test.getBody))/float64(roundTrip), 0.01, test.name)
 		require.InDelta(t, test.delegated, float64(s.measureMedian(t, alwaysDelegate, test.getBody))/float64(roundTrip), 0.01, test.name)
