@@ -20,8 +20,12 @@ import (
 )
 
 const (
-	// MaxGap is the length of a pause, or the time lost against a peer's clock, that is an interruption.
+	// MaxGap is the length of a pause that is an interruption. It also bounds the tolerance for lost time.
 	MaxGap = 2 * time.Second
+	// The time that a clock may lose against a peer's is minLostTimeTolerance, plus 1/driftDivisor of the time since their last
+	// contact. The kernel corrects a clock's frequency by at most 1/2000, and a faster correction only costs a catch-up.
+	minLostTimeTolerance = 100 * time.Millisecond
+	driftDivisor         = 100
 	// observationResolution keeps concurrent observers from writing one cache line at each call.
 	observationResolution = 10 * time.Millisecond
 )
@@ -76,9 +80,10 @@ type contact struct {
 }
 
 // getMinPeerTime returns a time that the peer's clock has reached at the boot time now, unless it has gone back or
-// lost MaxGap. The delay of a message only lowers the result, so no delay interrupts a process.
+// lost more than the tolerance. The delay of a message only lowers the result, so no delay interrupts a process.
 func (c *contact) getMinPeerTime(now time.Duration) time.Duration {
-	return c.sentAt + max(0, now-c.receivedAt-MaxGap)
+	elapsed := now - c.receivedAt
+	return c.sentAt + max(0, elapsed-min(minLostTimeTolerance+elapsed/driftDivisor, MaxGap))
 }
 
 // NewMonitor returns the monitor of a process that has just started.
@@ -152,7 +157,7 @@ func (m *Monitor) Receive(message *wire.RaftMessage, observed Observation) Obser
 	return observed
 }
 
-// recordLostTime sets the clock to what a peer expects, unless it has reached minTime.
+// recordLostTime sets the clock to at least what a peer expects, unless it has reached minTime.
 func (m *Monitor) recordLostTime(minTime time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -86,7 +86,7 @@ func TestNewGenerationCountsOnce(t *testing.T) {
 }
 
 func TestLostTimeCountsOnceWhicheverSideSendsFirst(t *testing.T) {
-	for lostTime, expected := range map[time.Duration]Interruptions{MaxGap - 100*time.Millisecond: {}, MaxGap + 100*time.Millisecond: {1, 1}, time.Minute: {1, 1}} {
+	for lostTime, expected := range map[time.Duration]Interruptions{200 * time.Millisecond: {}, 300 * time.Millisecond: {1, 1}, time.Minute: {1, 1}} {
 		for _, sendsFirst := range []bool{false, true} {
 			local, peer := startPair()
 			runFor(lostTime, peer)
