@@ -53,7 +53,8 @@ func loadRoleKeyPair(directory string, role Role, roots *x509.CertPool) (tls.Cer
 	}
 	path := getCertificatePath(directory, string(role))
 	if actual := parseRole(pair.Leaf); actual != role {
-		return pair, fmt.Errorf("%s has role %q, expected %q", path, actual, role)
+		return pair, fmt.Errorf("%s has role %q, expected %q: the role is the subject's only organizational unit (OU), and its units are %q",
+			path, actual, role, pair.Leaf.Subject.OrganizationalUnit)
 	}
 	if err := verifyChain(pair, x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 		return pair, fmt.Errorf("verify %s against ca.crt: %w", path, err)

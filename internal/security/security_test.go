@@ -180,7 +180,7 @@ func TestInvalidDirectoriesAreRefused(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(directory, "client"+extension), filepath.Join(directory, "node"+extension)))
 	}
 	_, err = security.LoadServerConfig(directory)
-	require.ErrorContains(t, err, `has role "client", expected "node"`)
+	require.ErrorContains(t, err, `has role "client", expected "node": the role is the subject's only organizational unit (OU), and its units are ["client"]`)
 
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "ca.crt"), []byte("not PEM"), 0o644))
 	_, err = security.LoadServerConfig(directory)

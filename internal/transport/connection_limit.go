@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/primakv/primakv/internal/security"
 )
@@ -81,6 +82,7 @@ func (l *ConnectionLimiter) getReserve() int { return l.limit / 4 }
 func (l *ConnectionLimiter) RecordState(connection net.Conn, state http.ConnState) {
 	if socket, ok := unwrapTLS(connection).(*limitedSocket); ok && state == http.StateActive {
 		socket.moveTo(&l.busy)
+		socket.closeAtCertificateExpiry(connection)
 	} else if ok && state == http.StateIdle {
 		socket.moveTo(&l.idle)
 	}
@@ -106,8 +108,9 @@ type limitedSocket struct {
 	*net.TCPConn
 	limiter *ConnectionLimiter
 	// Guarded by limiter.mutex. owner is nil once the socket is closed.
-	owner   *list.List
-	element *list.Element
+	owner       *list.List
+	element     *list.Element
+	expiryTimer *time.Timer
 }
 
 // moveTo only removes the socket from its list if next is nil.
@@ -120,6 +123,8 @@ func (s *limitedSocket) moveTo(next *list.List) {
 	s.owner.Remove(s.element)
 	if s.owner = next; next != nil {
 		s.element = next.PushBack(s)
+	} else if s.expiryTimer != nil {
+		s.expiryTimer.Stop()
 	}
 }
 

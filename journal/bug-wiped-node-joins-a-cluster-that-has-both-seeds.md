@@ -1,0 +1,20 @@
+# A wiped node joins another cluster that has all of its seeds (open)
+
+**Found by** an independent tester (a model) of suspected bugs, from the limit in [bug-join-beside-silent-peer.md](bug-join-beside-silent-peer.md).
+
+**Symptom.** Two clusters share addresses. One seed of a production node is now a live node of staging. Its other seed restarts, and staging still has that
+address as a dead member. The node starts on an empty disk, joins staging, and serves its data.
+
+**Why no rule on these inputs is right.** The node has its flags, the answer of a live member of staging, and the silence of a dead member of staging.
+A new node of staging that replaces that dead member has exactly the same inputs. The manual promises that it joins, and `--replace-after` relies on it.
+
+| attempt | result |
+| --- | --- |
+| A node that would be new waits for every silent seed. | Ends this case. But `TestNewNodeJoinsBesideADeadJoinPeer` is the documented replacement of a seed, which would then always need an operator. |
+| It waits only for a silent seed that is not removed. | The same cost, and the bug stays if staging has removed that address. |
+| It waits some seconds for a probe of its own cluster. | An earlier version did. It fails whenever that cluster is down for longer. |
+| It remembers its cluster beside the restart marker. | Helps only on the same machine without a reboot, and a new disk usually needs one. |
+
+These were reasoned, not run. `--cluster-id` gives the node the missing input. Making it mandatory for every join would be the complete fix, and would break every documented setup.
+
+**Test.** `TestWipedNodeJoinsNoOtherClusterThatHasAllItsSeeds`, an expected failure.
