@@ -141,7 +141,6 @@ func testDifferentPartitionCounts(f fixture) {
 		}), os.ErrClosed)
 		expected := producer.enqueueBatch(jobCount, jobqueue.Job{})
 		require.Equal(f, jobqueue.Counts{jobqueue.Ready: jobCount}, worker.readCounts())
-		worker.listPairs() // A plain read waits for the locks that a SkipLocked scan would skip.
 		var claimed []jobqueue.ID
 		for partition := range counts[1] {
 			job, _, err := worker.claim(partition, epoch)

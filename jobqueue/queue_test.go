@@ -68,7 +68,6 @@ func (f fixture) claim(partition int, now time.Time) (job jobqueue.Job, lease jo
 }
 
 func (f fixture) requireClaim(now time.Time) (jobqueue.Job, jobqueue.Lease) {
-	f.readCounts() // A plain read waits for the locks that a SkipLocked scan would skip.
 	job, lease, err := f.claim(0, now)
 	require.NoError(f, err)
 	return job, lease
@@ -99,7 +98,6 @@ func (f fixture) retry(lease jobqueue.Lease, now time.Time, delay time.Duration)
 }
 
 func (f fixture) requeueStalled(lease jobqueue.Lease, now time.Time) (job jobqueue.Job, revoked jobqueue.Lease, err error) {
-	f.listIndex(lease.Entry())
 	err = f.update(func(txn *primakv.Txn) (err error) {
 		job, revoked, err = f.queue.RequeueStalled(f.Context(), txn, f.queue.LocateEntry(lease.Entry()), now)
 		return err
@@ -108,7 +106,6 @@ func (f fixture) requeueStalled(lease jobqueue.Lease, now time.Time) (job jobque
 }
 
 func (f fixture) deleteOldest(job jobqueue.Job, endedBy time.Time) (entry jobqueue.Entry, err error) {
-	f.listIndex(job.Entry())
 	err = f.update(func(txn *primakv.Txn) (err error) {
 		entry, err = f.queue.DeleteOldest(f.Context(), txn, job.State, f.queue.LocateEntry(job.Entry()), endedBy)
 		return err

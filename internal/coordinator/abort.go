@@ -64,7 +64,7 @@ func (m *commit) fail(cause error) {
 	case errors.Is(cause, ErrTxnMismatch), errors.Is(cause, ErrWrongPrimary):
 		// The record belongs to another commit, which an Abort would destroy.
 		m.stop(stateInDoubt, cause)
-	case !m.isShared && m.mayHideEntriesFromRerun(cause):
+	case !m.isShared && m.mayHideEntriesFromRerun():
 		m.abortParticipants(cause, func() { m.stop(stateAborted, cause) })
 	case !m.isShared:
 		m.abortAlone(cause)
@@ -91,10 +91,10 @@ func (m *commit) abortAlone(cause error) {
 	m.stop(stateAborted, cause)
 }
 
-// mayHideEntriesFromRerun reports whether the caller must learn of cause only after the Finalize requests are sent. A
+// mayHideEntriesFromRerun reports whether the caller must learn of a failure only after the Finalize requests are sent. A
 // SkipLocked scan of its rerun would otherwise overtake them, and skip the entries that this attempt has locked.
-func (m *commit) mayHideEntriesFromRerun(cause error) bool {
-	return m.txn.queueScans.first != nil && m.sentCount > 1 && !errors.Is(cause, ErrUnavailable) && !m.router.IsUnreachable(m.primaryShard)
+func (m *commit) mayHideEntriesFromRerun() bool {
+	return m.txn.queueScans.first != nil && m.sentCount > 1 && !m.router.IsUnreachable(m.primaryShard)
 }
 
 // abortParticipants aborts at the primary, passes its decision to the secondaries and calls done. It addresses

@@ -32,5 +32,8 @@ type leaderTxnState struct {
 	// undecidedAt is a time at which the primary had not decided. See watch.Source.QueryLockHolders.
 	undecidedAt       time.Duration
 	isQueriedForWatch bool
-	waiters           []request
+	// undecidedTS is lease.maxTS at a time at which the primary had not decided. See mayBeDecidedElsewhere.
+	undecidedTS    keyspace.Timestamp
+	hasWaitingScan bool // See waitForOutcomes.
+	waiters        []request
 }

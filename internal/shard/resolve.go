@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/resolver"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -60,7 +58,7 @@ func (l *leader) replicateIdleTimes(idleTimes []*wire.LockIdleTime) {
 
 // resolve consults the primary of txn if that is due.
 func (l *leader) resolve(txn *preparedTxn) {
-	sentAt := l.config.Loop.Now()
+	sentAt, sentTS := l.config.Loop.Now(), l.lease.maxTS
 	if !txn.Leader.timer.IsDue(sentAt) || txn.Leader.isDeciding || l.isClosed() {
 		return
 	}
@@ -79,17 +77,13 @@ func (l *leader) resolve(txn *preparedTxn) {
 		if response.Error == nil {
 			l.resolver.RecordLatency(l.config.Loop.Now() - sentAt)
 		}
-		if l.isCurrent() && l.locks.GetTxn(startTS) == txn {
-			l.completeResolution(txn, response)
+		if !l.isCurrent() || l.locks.GetTxn(startTS) != txn {
+			return
 		}
-	})
-}
-
-// hasUnresolvedLock returns wire.ScanResponse.HasUnresolvedLock for keyRange.
-func (l *leader) hasUnresolvedLock(keyRange *wire.KeyRange) bool {
-	return slices.ContainsFunc(l.unresolvedTxns, func(startTS keyspace.Timestamp) bool {
-		txn := l.locks.GetTxn(startTS)
-		return txn != nil && locktable.HasMutationInRange(txn.Prewrite.Mutations, keyRange.GetStart(), keyRange.GetEnd())
+		if l.completeResolution(txn, response); isUndecided(response) {
+			txn.Leader.undecidedTS = sentTS
+			l.wakeWaitingScans(txn)
+		}
 	})
 }
 

@@ -63,6 +63,12 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 			_, remainder = splitRange(scan.Range, boundary, scan.Reverse)
 		}
 	}
+	var isHandled, hasUnresolvedLock bool
+	if scan.SkipLocked && len(entries) == 0 {
+		if isHandled, hasUnresolvedLock = l.waitForOutcomes(r, scan, examined); isHandled {
+			return
+		}
+	}
 	entries, nextKey := applyMaxSize(scan, entries)
 	if nextKey != nil {
 		_, remainder = splitRange(scan.Range, getBoundaryBefore(scan, nextKey), scan.Reverse)
@@ -76,9 +82,8 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		return
 	}
 	l.counters.Scans++
-	response := &wire.ScanResponse{Entries: entries, Remainder: remainder, NextKey: nextKey}
+	response := &wire.ScanResponse{Entries: entries, Remainder: remainder, NextKey: nextKey, HasUnresolvedLock: hasUnresolvedLock}
 	if scan.SkipLocked {
-		response.HasUnresolvedLock = len(entries) == 0 && l.hasUnresolvedLock(scan.Range)
 		response.Validity = l.startValidity(scan.SinceTs, scan.ts)
 		for _, entry := range entries {
 			l.includeKey(response.Validity, entry.Key)

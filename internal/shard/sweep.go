@@ -23,11 +23,9 @@ func (l *leader) sweep() {
 	if !l.isCurrent() {
 		return
 	}
-	now := l.config.Loop.Now()
-	l.unresolvedTxns = nil
 	for _, txn := range l.locks.Txns() {
-		if txn.Leader.timer.IsPrimaryUnavailable(now) {
-			l.unresolvedTxns = append(l.unresolvedTxns, txn.Prewrite.StartTs)
+		if l.isPrimaryUnavailable(txn) {
+			l.wakeWaitingScans(txn)
 		}
 		if len(txn.Leader.waiters) > 0 {
 			l.reportLockWaits(txn)

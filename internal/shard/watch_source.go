@@ -82,7 +82,7 @@ func (l *leader) queryPrimary(txn *preparedTxn) {
 			return
 		}
 		txn.Leader.isQueriedForWatch = false
-		if state := response.GetStatus().GetState(); response.Error == nil && (state == wire.TxnState_NONE || state == wire.TxnState_PREPARED) {
+		if isUndecided(response) {
 			txn.Leader.undecidedAt = sentAt
 		} else {
 			l.completeResolution(txn, response)

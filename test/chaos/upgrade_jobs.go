@@ -91,14 +91,15 @@ func (l *jobLoad) runJob(job jobqueue.Job) error {
 
 // commitOnce counts each failure of body, and repeats it once it is known to have aborted.
 func (l *jobLoad) commitOnce(body func(context.Context, *primakv.Txn) error) (err error) {
+	attemptCount := 0
 	timeoutErr := l.waitUntil("a queue operation commits", func(ctx context.Context) error {
 		var latest *primakv.Txn
 		err = l.session.client.Update(ctx, func(txn *primakv.Txn) error {
-			latest = txn
+			latest, attemptCount = txn, attemptCount+1
 			return body(ctx, txn)
 		})
-		if errors.Is(err, jobqueue.ErrEmpty) {
-			return err // A claim skips a job whose entry is still locked.
+		if errors.Is(err, jobqueue.ErrEmpty) && attemptCount > 1 {
+			return err // The reservation of an attempt that has lost its connection lasts until its timeout.
 		}
 		if err == nil || !isDocumentedFailure(err) {
 			return nil

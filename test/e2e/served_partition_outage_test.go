@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -105,12 +104,7 @@ func TestClaimFailsIfTheReadyEntryIsLockedFromAnUnavailableShard(t *testing.T) {
 	require.ErrorIs(t, err, jobqueue.ErrEmpty, "a live claim is no outage")
 
 	killNodes(t, cluster, nodeIndexes)
-	waitUntil(t, "Claim reports the outage", func() bool {
-		txn, claimErr := beginClaim()
-		require.NoError(t, txn.Rollback(ctx))
-		err = claimErr
-		return !errors.Is(err, jobqueue.ErrEmpty)
-	})
+	_, err = beginClaim()
 	require.ErrorIs(t, err, primakv.ErrUnavailable)
 	require.ErrorContains(t, err, "need a shard that does not answer")
 }

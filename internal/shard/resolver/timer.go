@@ -39,13 +39,18 @@ func (t *Timer) IsExpired(now time.Duration) bool { return t.expiresAt <= now }
 // IsDue reports whether the caller should call Resolver.StartQuery.
 func (t *Timer) IsDue(now time.Duration) bool { return t.nextCheckAt <= now && !t.isResolving }
 
-// IsPrimaryUnavailable reports whether queries have had no answer for maxStatusInterval.
-func (t *Timer) IsPrimaryUnavailable(now time.Duration) bool {
-	return t.unansweredSince != 0 && now-t.unansweredSince > maxStatusInterval
+// IsUnansweredFor reports whether queries have had no answer for more than timeout.
+func (t *Timer) IsUnansweredFor(timeout, now time.Duration) bool {
+	return t.unansweredSince != 0 && now-t.unansweredSince > timeout
+}
+
+// ScheduleQuery makes the next query due at dueAt or earlier. The answer to a pending query cancels that.
+func (t *Timer) ScheduleQuery(dueAt time.Duration) {
+	t.nextCheckAt, t.statusDueAt = min(t.nextCheckAt, dueAt), min(t.statusDueAt, dueAt)
 }
 
 // Expedite makes the next query due at once.
-func (t *Timer) Expedite() { t.nextCheckAt, t.statusDueAt = 0, 0 }
+func (t *Timer) Expedite() { t.ScheduleQuery(0) }
 
 // Resume allows queries again after Resolver.CompleteQuery has reported an orphan.
 func (t *Timer) Resume() { t.isResolving = false }

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// A transaction is acknowledged before its secondaries know the outcome, so a lock can hide an entry that is free: a
+// committed put, or what an aborted transaction has locked. An empty page of a skip-locked scan therefore waits until
+// each lock is decided, or is known to have been undecided after the scan's snapshot. See journal/empty-scans.md.
+
+// finalizeTimeout is the age at which such a lock costs a query of its primary. Most get their Finalize earlier.
+const finalizeTimeout = 25 * time.Millisecond
+
+// mayBeDecidedElsewhere reports whether the outcome of txn may have been acknowledged before the transaction of scan began.
+//
+// Both exceptions rest on lease.maxTS: once it has reached scan.ts, the oracle has issued that timestamp. A later
+// prewrite, or a later answer that txn is undecided, shows that the two transactions are concurrent.
+func (l *leader) mayBeDecidedElsewhere(txn *preparedTxn, scan scanQuery) bool {
+	isConcurrent := scan.Ts != 0 && (!txn.MayCommitBy(scan.Ts) || txn.Leader.undecidedTS >= scan.Ts)
+	return txn.Release() == nil && !isConcurrent && !l.state.HoldsKey(txn.Prewrite.Primary)
+}
+
+// waitForOutcomes follows a skip-locked scan that has found no entry in examined. If isHandled, it has parked or answered r.
+// hasUnresolvedLock is that of wire.ScanResponse.
+func (l *leader) waitForOutcomes(r request, scan scanQuery, examined *wire.KeyRange) (isHandled, hasUnresolvedLock bool) {
+	var youngest *lock // It is usually the last to be decided, so the scan does not start again for each lock.
+	for held := range l.locks.IterateRange(examined.GetStart(), examined.GetEnd()) {
+		switch txn := held.Txn; {
+		case !l.mayBeDecidedElsewhere(txn, scan):
+		case scan.Ts == 0: // Without a fixed timestamp, a waiting scan could starve.
+			r.Reply(new(wire.Response))
+			return true, false
+		case l.isPrimaryUnavailable(txn):
+			return false, true
+		default:
+			txn.Leader.timer.ScheduleQuery(txn.CreatedAt + finalizeTimeout)
+			if youngest == nil || txn.CreatedAt > youngest.Txn.CreatedAt {
+				youngest = held
+			}
+		}
+	}
+	if youngest != nil {
+		youngest.Txn.Leader.hasWaitingScan = true
+		l.waitForLock(r, youngest)
+	}
+	return youngest != nil, false
+}
+
+func (l *leader) isPrimaryUnavailable(txn *preparedTxn) bool {
+	return txn.Leader.timer.IsUnansweredFor(l.resolver.StatusInterval(), l.config.Loop.Now())
+}
+
+// wakeWaitingScans follows a change of what the leader knows of the primary of txn.
+func (l *leader) wakeWaitingScans(txn *preparedTxn) {
+	if txn.Leader.hasWaitingScan {
+		txn.Leader.hasWaitingScan = false
+		l.wakeWaiters(txn)
+	}
+}
+
+// isUndecided reports whether response is that of a primary without an outcome.
+func isUndecided(response *wire.Response) bool {
+	state := response.GetStatus().GetState()
+	return response.Error == nil && (state == wire.TxnState_NONE || state == wire.TxnState_PREPARED)
+}

@@ -1,0 +1,29 @@
+# An empty `SkipLocked` page waits for the outcomes of its locks
+
+Problem: a secondary learns an outcome after the client does. Until then its lock hides an entry that is free, and the
+leader cannot tell that from a commit in progress, or from a primary that will not answer.
+
+**Rule.** A page with entries is answered at once. An empty one waits for each lock in its range that has a primary on another
+shard, unless the lock is known to be concurrent with the scan's transaction. That is so if the leader had reached the scan's timestamp
+before the prewrite, or before it sent a status query that the primary answered with "undecided". After the status interval
+(0.5 s, up to 2 s while primaries are slow) without an answer, the page has `has_unresolved_lock`.
+
+- The evidence is a timestamp, not the arrival time, so it survives the repetition after `BLOCKED`, and a round trip over 500 ms starves no scan.
+- An early scan has no timestamp, so it is declined, as an early read is. That costs one round trip.
+- The scan waits for the youngest lock. Waiting for each in turn is [the collapse](watches.md#a-collapse-that-watches-exposed) of an earlier version.
+- The primary is asked only once a lock is 25 ms old. Most locks get their `Finalize` first, so most waits cost no message.
+- It needs no new field, so clients of the previous release get it too.
+
+| other option | objection |
+| --- | --- |
+| Acknowledge a commit after the secondaries' responses. | A round trip for every commit, and a dead secondary delays decided ones. It does not cover outages. |
+| Return the primaries' shards, and let the client check them. | A client that has not met the outage answers wrongly, and a committed put stays hidden. |
+| Wait only for puts. | An aborted claim, or one in an outage, hides its job too. |
+
+**Cost.** An empty scan beside a commit in progress lasts as long as that commit, or up to about 35 ms and a query. At the start of an
+outage it lasts 0.5 s. The leader keeps its locks in key order from the first empty scan on.
+Three alternating runs on 4 shared CPUs, 3 nodes and tmpfs were within their noise: `bench jobqueue` had 15,700 to 21,300 txn/s
+before and 13,200 to 20,700 after, in the second interval of 2 s. `bench wakeup --workers 1000 --tenants 1 --rate 1500` had a p50 of 8.5, 10.9
+and 9.8 ms before, and 6.8, 10.9 and 8.3 ms after, with 0.50 attempts per transaction instead of 0.69.
+
+**What remains.** A reservation hides an entry until its release arrives, which `Rollback` does not wait for. A page with entries may omit an older one.
