@@ -118,6 +118,10 @@ func DecideAbort(request *wire.AbortRequest, record Record, horizon keyspace.Tim
 func DecideFinalize(request *wire.FinalizeRequest, record Record, horizon keyspace.Timestamp, isPrimary bool) (Record, *wire.Error) {
 	id := ID{request.StartTs, request.Primary}
 	switch {
+	case hasOtherPrimary(id, record) && record.State == wire.TxnState_ABORTED && (request.State == wire.TxnState_ABORTED || id.StartTS < horizon):
+		// An Abort with a wrong primary leaves such a marker, also where a record has been collected. It excludes
+		// every lock of StartTS, so nothing is left to finalize, and it does not show that request is wrong.
+		return record, nil
 	case hasOtherPrimary(id, record):
 		return record, newWrongPrimaryError(id)
 	case isCollected(id, record, horizon), record.State == request.State && record.CommitTS == request.CommitTs:

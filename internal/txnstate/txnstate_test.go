@@ -92,7 +92,7 @@ func TestOtherPrimaryChangesNothing(t *testing.T) {
 	for name := range decisionTable {
 		for _, state := range []wire.TxnState{prepared, committed, aborted} {
 			expected := wire.ErrorCode_WRONG_PRIMARY
-			if state == aborted && (name == "prewrite" || name == "abort") {
+			if state == aborted && (name == "prewrite" || name == "abort" || name == "finalize-aborted") {
 				expected = decisionTable[name][aborted].code
 			}
 			after, err := decide(name, []byte("other"), newRecord(state), 0)
