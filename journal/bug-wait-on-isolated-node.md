@@ -13,3 +13,7 @@
 showed that the window has no such bound: a node that was paused for 10 s confirmed as soon as it resumed, 7 to 9 s after the commit.
 
 **Test.** `TestWaitWithoutLeaderIsUnavailable`.
+
+**An earlier sighting.** Two calls had [denied commits that were 40 s old](test-tools.md) during a partition, before this fix. That cannot recur on either side of a partition:
+`fired: false` needs, from every watched shard, a leader that a quorum has acknowledged after the timeout, that has searched the range, and that knows the
+outcome of each earlier lock in it. Such a leader has every acknowledged commit. `TestChangeWatchIsNotConfirmedByALeaderWithoutAQuorum` covers a change watch; it passed when it was written.

@@ -103,8 +103,10 @@ func cancelAtClockStep(ctx context.Context, cancel context.CancelCauseFunc, read
 // even if the transaction was prepared earlier.
 func (t *Txn) Watch(keyRange coordinator.KeyRange) coordinator.WatchCondition {
 	change := coordinator.WatchCondition{Range: keyRange, AfterTS: t.ID().StartTS}
+	// Without a snapshot or its bounds, any commit may be unseen. An AfterTS of 0 would wait for an entry instead.
+	anyChange := coordinator.WatchCondition{Range: keyRange, AfterTS: coordinator.MinAfterTS}
 	if change.AfterTS == 0 {
-		return change
+		return anyChange
 	}
 	var bounds coordinator.CommitBounds
 	if err := t.client.fetch(cmp.Or(t.runContext, context.Background()), fetchFunc(func(done func(error)) {
@@ -113,7 +115,7 @@ func (t *Txn) Watch(keyRange coordinator.KeyRange) coordinator.WatchCondition {
 			done(nil)
 		})
 	})); err != nil {
-		return coordinator.WatchCondition{Range: keyRange, AfterTS: coordinator.MinAfterTS}
+		return anyChange
 	}
 	change.CommitBounds = bounds
 	return change

@@ -126,7 +126,7 @@ func (g tokenGenerator) drawHandle() string {
 }
 
 func (g tokenGenerator) drawReadToken() []byte {
-	content := new(wire.ValidateRequest)
+	content := new(wire.ReadTokenContent)
 	g.drawMessage(content)
 	payload, _ := content.MarshalVT() // The generated encoder never fails.
 	return gateway.EncodeReadPayload(append(g.cluster.AppendTo(nil), payload...))

@@ -67,9 +67,8 @@ func TestIDsAndTokensOfAnotherClusterAreRefused(t *testing.T) {
 
 func TestWaitRefusesATimestampAheadOfTheOracle(t *testing.T) {
 	h := startHarness(t)
-	token, err := gateway.EncodeReadToken(parseTxnID(t, h.begin()).Cluster, 1<<60, coordinator.ReadSet{Keys: [][]byte{[]byte("counter")}})
-	require.NoError(t, err)
-	_, err = h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{ChangedAfterRead: token}}, TimeoutMs: 1})
+	token := gateway.EncodeReadToken(parseTxnID(t, h.begin()).Cluster, 1<<60, coordinator.ReadSet{Keys: [][]byte{[]byte("counter")}})
+	_, err := h.nodes[0].Wait(t.Context(), &api.WaitRequest{Watches: []*api.Watch{{ChangedAfterRead: token}}, TimeoutMs: 1})
 	requireCode(t, connect.CodeInvalidArgument, err)
 	require.ErrorContains(t, err, "ahead of the oracle")
 }

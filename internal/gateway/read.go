@@ -43,7 +43,7 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 	response := &api.ReadResponse{}
 	limit := resultLimit{size: min(int64(len(keys))*keyspace.MaxValueSize, maxReadSize), isEnforced: true}
 	addNeeds := func(needs *callNeeds) { needs.setSnapshotKeys(keys...) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, keys, func(int) resultLimit { return limit }, addNeeds, func(txn *client.Txn) (err error) {
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, keys, false, func(int) resultLimit { return limit }, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 		return err
 	})
@@ -105,7 +105,7 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	// The end of the page is unknown in advance, so the gate checks only a lock that has blocked an attempt.
 	addNeeds := func(needs *callNeeds) { needs.addRange(keyRange, false) }
 	getLimit := func(shardCount int) resultLimit { return getScanResultLimit(keyRange, shardCount) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, nil, getLimit, addNeeds, func(txn *client.Txn) (err error) {
+	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, nil, request.SkipLocked, getLimit, addNeeds, func(txn *client.Txn) (err error) {
 		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
 		return err
 	})
@@ -170,6 +170,9 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 	options := coordinator.ScanOptions{
 		Limit: cmp.Or(int(request.Limit), defaultScanLimit), Reverse: request.Reverse, KeysOnly: request.KeysOnly, SkipLocked: request.SkipLocked,
 	}
+	if options.SkipLocked {
+		options.Limit = min(options.Limit, maxSkipLockedPageLength)
+	}
 	size := 0
 	for entry, err := range txn.Scan(ctx, keyRange, options) {
 		if err != nil {
@@ -189,7 +192,7 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 // readSnapshot calls read with the transaction txnText, or with a new one if that is empty, and
 // again if its result had no memory. It returns the transaction's ID and the token for what was read.
 // keys are those of a Read, or nil.
-func (s service) readSnapshot(ctx context.Context, txnText string, keys [][]byte, getLimit func(shardCount int) resultLimit,
+func (s service) readSnapshot(ctx context.Context, txnText string, keys [][]byte, isSkipLocked bool, getLimit func(shardCount int) resultLimit,
 	addNeeds func(*callNeeds), read func(*client.Txn) error,
 ) (string, []byte, error) {
 	isFirstRead := txnText == ""
@@ -229,9 +232,9 @@ func (s service) readSnapshot(ctx context.Context, txnText string, keys [][]byte
 	if err != nil {
 		return "", nil, err
 	}
-	token, err := encodeReadToken(cluster.ClusterTag(), handle.id.StartTS, txn.ExportReadSet())
+	token := readToken{handle.id.StartTS, txn.ExportReadSet(), isSkipLocked}.encode(cluster.ClusterTag())
 	switch {
-	case err != nil, coversNothing(handle.id, token):
+	case coversNothing(handle.id, token):
 	case !isFirstRead:
 		err = permit.runWithShardChecks(ctx, func(ctx context.Context) error { return register(ctx, token) })
 	default:

@@ -39,8 +39,7 @@ func getFirstReadHash(primary []byte) (hash uint64, exists bool) {
 
 // coversNothing reports whether token, which belongs to id, has no key and no range, as after an empty skip_locked scan.
 func coversNothing(id coordinator.TxnID, token []byte) bool {
-	empty, _ := encodeReadToken(id.Cluster, id.StartTS, coordinator.ReadSet{}) // The generated encoder never fails.
-	return len(token) == len(empty)
+	return len(token) == len(readToken{startTS: id.StartTS}.encode(id.Cluster))
 }
 
 // startRegistration returns registerRead for a call that reads keys. A holder delays its whole wait queue, so if all of keys are
@@ -53,7 +52,7 @@ func startRegistration(ctx context.Context, cluster *client.Client, handle txnHa
 	}
 	if len(keys) > 0 && !slices.ContainsFunc(keys, isNotHeld) {
 		reads := coordinator.ReadSet{Keys: slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)}
-		token, _ := encodeReadToken(cluster.ClusterTag(), handle.id.StartTS, reads) // The generated encoder never fails.
+		token := readToken{startTS: handle.id.StartTS, reads: reads}.encode(cluster.ClusterTag())
 		expectedToken, result = token, make(chan error, 1)
 		go func(id coordinator.TxnID, result chan<- error) { result <- registerRead(ctx, cluster, id, token) }(handle.id, result)
 	}

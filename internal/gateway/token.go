@@ -18,7 +18,7 @@ type tokenFormat byte
 const (
 	cursorFormat    tokenFormat = 3  // The payload is the last key of a page.
 	attemptFormat   tokenFormat = 12 // The payload is a wire.AttemptState.
-	readTokenFormat tokenFormat = 5  // The payload is a ClusterTag and a wire.ValidateRequest without a commit timestamp.
+	readTokenFormat tokenFormat = 5  // The payload is a ClusterTag and a wire.ReadTokenContent.
 	firstReadFormat tokenFormat = 16 // The payload is the hash of a read token. See addFirstRead.
 )
 
@@ -42,44 +42,58 @@ const (
 	maxReadRangeCount = 10_000
 )
 
-func encodeReadToken(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, reads coordinator.ReadSet) ([]byte, error) {
-	content := &wire.ValidateRequest{StartTs: startTS, Keys: reads.Keys}
-	for _, keyRange := range reads.Ranges {
-		content.Ranges = append(content.Ranges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
-	}
-	encoded, err := content.MarshalVT()
-	return readTokenFormat.encode(append(cluster.AppendTo(nil), encoded...)), err
+const (
+	// maxReadTokenFieldCount is also the limit of earlier releases, which may get a token during an upgrade.
+	maxReadTokenFieldCount = maxScanLimit + 1
+	// maxSkipLockedPageLength leaves room for the fields of a token beside its keys.
+	maxSkipLockedPageLength = maxReadTokenFieldCount - 2
+)
+
+// readToken is the decoded form of a read_token. See wire.ReadTokenContent.
+type readToken struct {
+	startTS      keyspace.Timestamp
+	reads        coordinator.ReadSet
+	isSkipLocked bool
 }
 
-// decodeReadToken is the inverse of encodeReadToken. Its errors name the token fieldName.
-func decodeReadToken(fieldName string, cluster coordinator.ClusterTag, token []byte) (startTS keyspace.Timestamp, reads coordinator.ReadSet, err error) {
-	content := &wire.ValidateRequest{}
+func (t readToken) encode(cluster coordinator.ClusterTag) []byte {
+	content := &wire.ReadTokenContent{StartTs: t.startTS, Keys: t.reads.Keys, IsSkipLocked: t.isSkipLocked && len(t.reads.Keys) > 0}
+	for _, keyRange := range t.reads.Ranges {
+		content.Ranges = append(content.Ranges, &wire.KeyRange{Start: keyRange.Start, End: keyRange.End})
+	}
+	encoded, _ := content.MarshalVT() // The generated encoder never fails.
+	return readTokenFormat.encode(append(cluster.AppendTo(nil), encoded...))
+}
+
+// decodeReadToken is the inverse of readToken.encode. Its errors name the token fieldName.
+func decodeReadToken(fieldName string, cluster coordinator.ClusterTag, token []byte) (readToken, error) {
+	content := &wire.ReadTokenContent{}
 	payload, ok := readTokenFormat.decode(token)
 	issuer, payload := coordinator.CutClusterTag(payload)
-	if !ok || countFields(payload) > maxScanLimit+1 || content.UnmarshalVT(payload) != nil || content.StartTs == 0 {
-		return 0, reads, newArgumentError("%s is damaged or not a token that Read or Scan returned", fieldName)
+	if !ok || countFields(payload) > maxReadTokenFieldCount || content.UnmarshalVT(payload) != nil || content.StartTs == 0 {
+		return readToken{}, newArgumentError("%s is damaged or not a token that Read or Scan returned", fieldName)
 	}
 	if issuer != cluster {
-		return 0, reads, newArgumentError("%s belongs to another cluster", fieldName)
+		return readToken{}, newArgumentError("%s belongs to another cluster", fieldName)
 	}
-	reads.Keys = content.Keys
+	decoded := readToken{startTS: content.StartTs, reads: coordinator.ReadSet{Keys: content.Keys}, isSkipLocked: content.IsSkipLocked}
 	for _, keyRange := range content.Ranges {
-		reads.Ranges = append(reads.Ranges, coordinator.KeyRange{Start: keyRange.Start, End: keyRange.End})
+		decoded.reads.Ranges = append(decoded.reads.Ranges, coordinator.KeyRange{Start: keyRange.Start, End: keyRange.End})
 	}
-	return content.StartTs, reads, nil
+	return decoded, nil
 }
 
 // decodeReadTokens returns the union of tokens, which must belong to the transaction of cluster at startTS.
 func decodeReadTokens(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, tokens [][]byte) (union coordinator.ReadSet, err error) {
 	for index, token := range tokens {
-		ts, reads, err := decodeReadToken("read_tokens["+strconv.Itoa(index)+"]", cluster, token)
+		decoded, err := decodeReadToken("read_tokens["+strconv.Itoa(index)+"]", cluster, token)
 		if err != nil {
 			return union, err
 		}
-		if ts != startTS {
-			return union, newArgumentError("read_tokens[%d] belongs to the transaction that started at %d, not at %d", index, ts, startTS)
+		if decoded.startTS != startTS {
+			return union, newArgumentError("read_tokens[%d] belongs to the transaction that started at %d, not at %d", index, decoded.startTS, startTS)
 		}
-		union.Keys, union.Ranges = append(union.Keys, reads.Keys...), append(union.Ranges, reads.Ranges...)
+		union.Keys, union.Ranges = append(union.Keys, decoded.reads.Keys...), append(union.Ranges, decoded.reads.Ranges...)
 		if len(union.Keys) > maxReadKeyCount || len(union.Ranges) > maxReadRangeCount {
 			return union, fmt.Errorf("read set is %w: the limits are %d keys and %d ranges", coordinator.ErrTooLarge, maxReadKeyCount, maxReadRangeCount)
 		}

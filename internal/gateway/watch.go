@@ -32,12 +32,16 @@ func convertWatch(cluster coordinator.ClusterTag, watch *api.Watch) ([]coordinat
 // above ts. A write that it lacks is therefore a version above ts, which a leader finds at any later time. That does
 // not hold for a key that was not read.
 func convertChangeWatch(cluster coordinator.ClusterTag, token []byte, keyRange coordinator.KeyRange) ([]coordinator.WatchCondition, error) {
-	ts, reads, err := decodeReadToken("changed_after_read", cluster, token)
+	decoded, err := decodeReadToken("changed_after_read", cluster, token)
+	ts, reads := decoded.startTS, decoded.reads
 	switch {
 	case err != nil:
 		return nil, err
 	case len(reads.Keys)+len(reads.Ranges) == 0:
 		return nil, newArgumentError("changed_after_read covers no key; after an empty skip_locked scan, omit it to wait for an entry")
+	case decoded.isSkipLocked:
+		return nil, newArgumentError("changed_after_read is the token of a skip_locked scan, which may have omitted changes in its range; " +
+			"omit it to wait for an entry, or scan without skip_locked")
 	case keyRange.Start == nil && keyRange.End == nil:
 	case slices.ContainsFunc(reads.Ranges, func(scanned coordinator.KeyRange) bool { return containsRange(scanned, keyRange) }):
 		reads = coordinator.ReadSet{Ranges: []coordinator.KeyRange{keyRange}}

@@ -317,6 +317,76 @@ func (x *WatchResponse) GetConfirmedIds() []uint64 {
 	return nil
 }
 
+// ReadTokenContent is what a gateway's read token covers. Earlier releases decode it as a ValidateRequest, and ignore is_skip_locked.
+type ReadTokenContent struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Keys    [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Ranges  []*KeyRange            `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// keys are those of a skip_locked page, whose range was not read. Never set without a key.
+	IsSkipLocked  bool `protobuf:"varint,13,opt,name=is_skip_locked,json=isSkipLocked,proto3" json:"is_skip_locked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadTokenContent) Reset() {
+	*x = ReadTokenContent{}
+	mi := &file_wire_watch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadTokenContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadTokenContent) ProtoMessage() {}
+
+func (x *ReadTokenContent) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_watch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadTokenContent.ProtoReflect.Descriptor instead.
+func (*ReadTokenContent) Descriptor() ([]byte, []int) {
+	return file_wire_watch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadTokenContent) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *ReadTokenContent) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ReadTokenContent) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ReadTokenContent) GetIsSkipLocked() bool {
+	if x != nil {
+		return x.IsSkipLocked
+	}
+	return false
+}
+
 var File_wire_watch_proto protoreflect.FileDescriptor
 
 const file_wire_watch_proto_rawDesc = "" +
@@ -343,7 +413,12 @@ const file_wire_watch_proto_rawDesc = "" +
 	"\tfired_ids\x18\x01 \x03(\x04R\bfiredIds\x12\x1f\n" +
 	"\vrefused_ids\x18\x02 \x03(\x04R\n" +
 	"refusedIds\x12#\n" +
-	"\rconfirmed_ids\x18\x03 \x03(\x04R\fconfirmedIds*C\n" +
+	"\rconfirmed_ids\x18\x03 \x03(\x04R\fconfirmedIds\"\x97\x01\n" +
+	"\x10ReadTokenContent\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x12.\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x16.primakv.wire.KeyRangeR\x06ranges\x12$\n" +
+	"\x0eis_skip_locked\x18\r \x01(\bR\fisSkipLocked*C\n" +
 	"\tWatchKind\x12\x10\n" +
 	"\fWATCH_CHANGE\x10\x00\x12\x0f\n" +
 	"\vWATCH_ENTRY\x10\x01\x12\x13\n" +
@@ -362,23 +437,25 @@ func file_wire_watch_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_watch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wire_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_wire_watch_proto_goTypes = []any{
-	(WatchKind)(0),        // 0: primakv.wire.WatchKind
-	(*WatchRequest)(nil),  // 1: primakv.wire.WatchRequest
-	(*Watch)(nil),         // 2: primakv.wire.Watch
-	(*WatchResponse)(nil), // 3: primakv.wire.WatchResponse
-	(*KeyRange)(nil),      // 4: primakv.wire.KeyRange
+	(WatchKind)(0),           // 0: primakv.wire.WatchKind
+	(*WatchRequest)(nil),     // 1: primakv.wire.WatchRequest
+	(*Watch)(nil),            // 2: primakv.wire.Watch
+	(*WatchResponse)(nil),    // 3: primakv.wire.WatchResponse
+	(*ReadTokenContent)(nil), // 4: primakv.wire.ReadTokenContent
+	(*KeyRange)(nil),         // 5: primakv.wire.KeyRange
 }
 var file_wire_watch_proto_depIdxs = []int32{
 	2, // 0: primakv.wire.WatchRequest.added:type_name -> primakv.wire.Watch
 	0, // 1: primakv.wire.Watch.kind:type_name -> primakv.wire.WatchKind
-	4, // 2: primakv.wire.Watch.range:type_name -> primakv.wire.KeyRange
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: primakv.wire.Watch.range:type_name -> primakv.wire.KeyRange
+	5, // 3: primakv.wire.ReadTokenContent.ranges:type_name -> primakv.wire.KeyRange
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_watch_proto_init() }
@@ -393,7 +470,7 @@ func file_wire_watch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_watch_proto_rawDesc), len(file_wire_watch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ func (t *Table) startConfirmation(session *watchSession, ids []uint64) {
 	var watches []*watch
 	for _, id := range ids {
 		if w := session.watches[id]; w != nil && !w.isConfirming {
-			w.isConfirming, watches = true, append(watches, w)
+			w.isConfirming, w.awaitedSearch, watches = true, 0, append(watches, w)
 		}
 	}
 	if requestedAt := t.loop.Now(); len(watches) > 0 {
@@ -34,7 +35,7 @@ func (t *Table) confirmWatches(watches []*watch, requestedAt, delay time.Duratio
 		if w.element == nil {
 			return true
 		}
-		if !w.isFirstScanComplete() || t.source.QueryLockHolders(w.watched.start, w.watched.end, requestedAt) {
+		if t.source.QueryLockHolders(w.watched.start, w.watched.end, requestedAt) || !t.checkSearches(w) {
 			return false
 		}
 		if !w.session.hasEvents() {
@@ -72,9 +73,19 @@ func (t *Table) fireForOfferedEntries(watches []*watch) {
 	}
 }
 
-func (w *watch) isFirstScanComplete() bool {
+// checkSearches reports whether the searches so far would have fired w, and otherwise makes sure that one is pending.
+// The outcomes of the earlier locks must be applied, because each can start a search.
+func (t *Table) checkSearches(w *watch) bool {
 	if w.kind == wire.WatchKind_WATCH_CHANGE {
 		return w.isChangeScanComplete && w.lockDigest == 0
 	}
-	return w.order <= w.watched.scannedOrder
+	// The poll that asks for the confirmation was sent after the timeout, so the caller's time has now passed that.
+	if delay, isScheduled := w.getDueDelay(t.loop.Now()); isScheduled && delay <= 0 {
+		t.cancelDueCheck(w.watched)
+		t.deferOffers(w.watched)
+		w.awaitedSearch = 0
+	}
+	// Later searches do not count, or a busy range would never be confirmed.
+	w.awaitedSearch = cmp.Or(w.awaitedSearch, w.watched.requestedSearch)
+	return w.watched.completedSearch >= w.awaitedSearch
 }

@@ -3,7 +3,9 @@ package watch
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -21,15 +23,19 @@ const OfferTimeout = 500 * time.Millisecond
 // maxDueCheckDelay bounds the lifetime of a timer, which cannot be cancelled.
 const maxDueCheckDelay = time.Minute
 
+// maxDueCheckLag is how late a check may stay, so that the jitter of polls costs no pass over their watches.
+const maxDueCheckLag = 50 * time.Millisecond
+
 // deferOffers examines watched once at the end of the batch, however many of its keys change.
 func (t *Table) deferOffers(watched *watchedRange) {
 	if watched.isOfferDeferred || !watched.awaitsEntry() {
 		return
 	}
 	watched.isOfferDeferred = true
+	watched.requestedSearch++
 	t.loop.Defer(func() {
 		if watched.isOfferDeferred = false; !t.isClosed && watched.awaitsEntry() {
-			t.offerEntries(watched, []byte(watched.start), t.addedCount)
+			t.offerEntries(watched, []byte(watched.start), watched.requestedSearch)
 		}
 	})
 }
@@ -38,18 +44,18 @@ func (r *watchedRange) awaitsEntry() bool {
 	return r.waitingCount > r.waiting[wire.WatchKind_WATCH_CHANGE].Len()
 }
 
-// offerEntries offers the free entries of watched from start onward. lastOrder is that of the newest watch when the search began.
-func (t *Table) offerEntries(watched *watchedRange, start []byte, lastOrder uint64) {
+// offerEntries offers the free entries of watched from start onward. search is the number of this search.
+func (t *Table) offerEntries(watched *watchedRange, start []byte, search uint64) {
 	options := mvcc.ScanOptions{Start: start, End: []byte(watched.end), TS: math.MaxUint64}
 	if pause := t.store.Scan(options, func(key, _ []byte) bool { return t.source.IsTaken(key) || t.offerEntry(watched, key) }); pause.IsPaused() {
 		t.resumeSearchAfterPause(watched, pause, func() {
 			if !t.isClosed && watched.awaitsEntry() {
-				t.offerEntries(watched, pause.GetResume(start), lastOrder)
+				t.offerEntries(watched, pause.GetResume(start), search)
 			}
 		})
 		return
 	}
-	watched.scannedOrder = max(watched.scannedOrder, lastOrder)
+	watched.completedSearch = max(watched.completedSearch, search)
 	t.keyBuffer = t.source.AppendFreeReleasedPuts(t.keyBuffer[:0], watched.start, watched.end)
 	for _, key := range t.keyBuffer {
 		if !t.offerEntry(watched, key) {
@@ -156,6 +162,9 @@ func (t *Table) findDueWatch(watched *watchedRange, key []byte) *watch {
 			return w
 		}
 	}
+	if watched.nextDueCheckAt == 0 || dueAt < watched.nextDueAt {
+		watched.nextDueAt = dueAt
+	}
 	t.scheduleDueCheck(watched, delay)
 	return nil
 }
@@ -169,6 +178,25 @@ func (r *watchedRange) decodeDueTime(key []byte) time.Duration {
 // getCallerTime converts now, a time of the loop, to the clock of the caller of w.
 func (w *watch) getCallerTime(now time.Duration) time.Duration {
 	return max(0, w.clockOrigin+w.session.clockOffset+now)
+}
+
+// getDueDelay returns the time until the entry of the scheduled check is due for w, or false if w awaits no such check.
+func (w *watch) getDueDelay(now time.Duration) (delay time.Duration, isScheduled bool) {
+	return w.watched.nextDueAt - w.getCallerTime(now), w.kind == wire.WatchKind_WATCH_DUE_ENTRY && w.element != nil && w.watched.nextDueCheckAt != 0
+}
+
+// setCallerClock records the clock of a poll. It lags by the poll's latency, so a faster poll advances the scheduled checks.
+func (t *Table) setCallerClock(session *watchSession, clock time.Duration) {
+	session.clockOffset = clock - t.loop.Now()
+	if session.minClockOffset = min(session.minClockOffset, session.clockOffset); session.clockOffset-session.minClockOffset <= maxDueCheckLag {
+		return
+	}
+	session.minClockOffset = session.clockOffset
+	for _, id := range slices.Sorted(maps.Keys(session.watches)) {
+		if delay, isScheduled := session.watches[id].getDueDelay(t.loop.Now()); isScheduled {
+			t.scheduleDueCheck(session.watches[id].watched, min(max(delay, 1), maxDueCheckDelay))
+		}
+	}
 }
 
 func isDueCheckEarlier(a, b *watchedRange) bool {

@@ -3,6 +3,7 @@ package watch
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -21,12 +22,13 @@ const (
 
 // watchSession holds the watches of one client, which share one long poll. See wire.WatchRequest.
 type watchSession struct {
-	id, sequence uint64
-	clockOffset  time.Duration // The client's clock minus the loop's, less the latency of the last request.
-	watches      map[uint64]*watch
-	events       wire.WatchResponse // Not sent yet.
-	poll         rpc.Call           // Its Request is nil once it is answered.
-	timerCount   int                // Only the latest timer acts.
+	id, sequence   uint64
+	clockOffset    time.Duration // The client's clock minus the loop's, less the latency of the last request.
+	minClockOffset time.Duration // At most the clockOffset with which any pending check was scheduled.
+	watches        map[uint64]*watch
+	events         wire.WatchResponse // Not sent yet.
+	poll           rpc.Call           // Its Request is nil once it is answered.
+	timerCount     int                // Only the latest timer acts.
 }
 
 // The errors of HandlePoll.
@@ -50,11 +52,12 @@ func (t *Table) HandlePoll(call rpc.Call, received *wire.WatchRequest) (refusedC
 	case len(t.sessions) >= maxSessionCount || !t.budget.hasRoom():
 		return 0, ErrTooManySessions
 	default:
-		session = &watchSession{id: received.SessionId, watches: map[uint64]*watch{}}
+		session = &watchSession{id: received.SessionId, minClockOffset: math.MaxInt64, watches: map[uint64]*watch{}}
 		t.sessions[session.id] = session
 		t.budget.charge(sessionOverhead)
 	}
-	session.sequence, session.clockOffset = received.Sequence, time.Duration(received.Clock)-t.loop.Now()
+	session.sequence = received.Sequence
+	t.setCallerClock(session, time.Duration(received.Clock))
 	// The received request aliases its whole frame.
 	session.poll = rpc.Call{Request: &wire.Request{Id: call.Request.Id}, Responder: call.Responder}
 	t.setSessionTimer(session, rpc.WatchPollTimeout, t.answerPoll)

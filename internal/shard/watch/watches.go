@@ -58,9 +58,11 @@ type watchedRange struct {
 	waiting         [wire.WatchKind_WATCH_DUE_ENTRY + 1]list.List // Of *watch, per kind and oldest first.
 	waitingCount    int
 	isOfferDeferred bool
-	scannedOrder    uint64        // A search for entries that began after the watches up to this order has ended.
-	repeatedKey     string        // That of the latest offer that RepeatOffer has passed on.
-	nextDueCheckAt  time.Duration // 0 unless the range is in Table.dueChecks.
+	// The searches for entries are numbered from 1. completedSearch is the highest one that has ended.
+	requestedSearch, completedSearch uint64
+	repeatedKey                      string        // That of the latest offer that RepeatOffer has passed on.
+	nextDueCheckAt                   time.Duration // 0 unless the range is in Table.dueChecks.
+	nextDueAt                        time.Duration // With nextDueCheckAt: the earliest time of an entry that a search has found not due.
 }
 
 // watch stays in its session while it waits, and then while its offer lasts.
@@ -79,6 +81,7 @@ type watch struct {
 	isRepeatable bool
 
 	isChangeScanComplete, isConfirming bool
+	awaitedSearch                      uint64 // 0, or the search of watched that its confirmation needs.
 }
 
 // Check refuses malformed watches, which HandlePoll must not get.
