@@ -1208,7 +1208,8 @@ type Watch struct {
 	EndBytes    []byte `protobuf:"bytes,6,opt,name=end_bytes,json=endBytes,proto3" json:"end_bytes,omitempty"`
 	// The read_token of a Read or Scan. The watch fires once a commit that this read lacks has written one of its keys,
 	// or in the range of its page. It needs no range, but may name a part of that page's. If this field is empty, the
-	// watch fires while a skip_locked scan would return an entry, and each entry wakes one caller at a time.
+	// watch fires while a skip_locked scan would return an entry, and each entry wakes one caller at a time. The token
+	// of such a scan is refused with INVALID_ARGUMENT.
 	ChangedAfterRead []byte `protobuf:"bytes,9,opt,name=changed_after_read,json=changedAfterRead,proto3" json:"changed_after_read,omitempty"`
 	// Refused with INVALID_ARGUMENT. Send changed_after_read instead.
 	//
