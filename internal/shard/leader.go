@@ -62,7 +62,6 @@ type leader struct {
 	smallRequestCount int
 	isSweepScheduled  bool
 	resolver          resolver.Resolver
-	unresolvedTxns    []keyspace.Timestamp // Those whose primary was unavailable at the last sweep.
 }
 
 // StartLeading implements multiraft.StateMachine.
