@@ -107,7 +107,7 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards, UnconfirmedNodes: loss.UnconfirmedNodes}))
 	}
 	switch {
-	case errors.Is(err, generation.ErrInvalidLostNodes), errors.Is(err, generation.ErrInvalidCurrentNodes), loss != nil && !loss.AreClosed:
+	case errors.Is(err, generation.ErrInvalidLostNodes), errors.Is(err, generation.ErrInvalidCurrentNodes), errors.Is(err, generation.ErrDiskFull), loss != nil && !loss.AreClosed:
 		return usageError{err}
 	case errors.Is(err, generation.ErrNodeUnavailable):
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
@@ -137,7 +137,7 @@ func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
 		lines = append(lines, "no acknowledged write is lost")
 	}
 	if len(summary.RetiredNodes) > 0 {
-		lines = append(lines, "a recovery retires "+strings.Join(summary.RetiredNodes, ", ")+"; start each replacement on an empty data directory")
+		lines = append(lines, "a recovery retires "+strings.Join(summary.RetiredNodes, ", ")+"; keep those nodes stopped, and start each replacement on an empty data directory")
 	}
 	return strings.Join(lines, "\n")
 }

@@ -154,7 +154,7 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 		}
 	}
 	demotedIDs := slices.DeleteFunc(slices.Clone(findLatestReplica(group).GetDemotedNodeIds()), func(nodeID uint32) bool { return !d.isLive[nodeID] })
-	switch {
+	switch voterIDs := findLatestReplica(group).GetVoterNodeIds(); {
 	case len(downIDs) > 0 && len(recoveringIDs) > 0 && len(survivorIDs) > 0:
 		intactIDs := slices.DeleteFunc(recoveringIDs, func(nodeID uint32) bool { return slices.Contains(emptyIDs, nodeID) })
 		cause := d.describeRestarts(intactIDs)
@@ -177,10 +177,10 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
 			"start those nodes on their disks; if these are lost, " + d.adviseRecovery(),
 		}
-	case len(recoveringIDs) == 1 && len(findReplica(group, recoveringIDs[0]).VoterNodeIds) == 1:
+	case len(voterIDs) == 1 && slices.Contains(recoveringIDs, voterIDs[0]):
 		return diagnosis{
-			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its group grew", d.nameNodes(recoveringIDs)),
-			"if its data directory is current, " + d.adviseRecovery(),
+			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its group grew", d.nameNodes(voterIDs)),
+			d.adviseRecovery(),
 		}
 	case len(recoveringIDs) > 1:
 		return diagnosis{

@@ -47,3 +47,14 @@ func TestShardWithTwoLeadersIsNotReady(t *testing.T) {
 	require.False(t, status.Shards[0].Ready)
 	require.Equal(t, "shard 1: both a:1 and d:1 report that they lead, with different voters", status.Problems[0].Description)
 }
+
+// Node 1 has paused while it added node 2.
+func TestSingleVoterBesideARecoveringLearnerNeedsARecovery(t *testing.T) {
+	newReplica := func() *wire.ReplicaStatus {
+		return &wire.ReplicaStatus{Recovering: true, LastIndex: 9, LastTerm: 2, VoterNodeIds: []uint32{1}, LearnerNodeIds: []uint32{2}}
+	}
+	problem := assembleShard([]uint32{1, 2}, map[uint32]*wire.ReplicaStatus{1: newReplica(), 2: newReplica(), 3: nil, 4: nil}).Problems[0]
+	require.Contains(t, problem.Description, "the single voter on a:1")
+	require.Contains(t, problem.Action, "`primakv recover --confirm-current a:1,b:1`")
+	require.NotContains(t, problem.Action, "wait for the election")
+}

@@ -14,6 +14,8 @@ var (
 	ErrInvalidLostNodes = errors.New("invalid --lost")
 	// ErrInvalidCurrentNodes reports that Config.CurrentNodes names an unknown node.
 	ErrInvalidCurrentNodes = errors.New("invalid --confirm-current")
+	// ErrDiskFull reports that the recovery could not finish on a survivor's disk. The run has changed nothing.
+	ErrDiskFull = errors.New("a surviving disk is too full")
 	// ErrNodeUnavailable reports that a node which is not lost has not answered.
 	ErrNodeUnavailable = errors.New("every node that is not lost must answer")
 )
@@ -42,5 +44,6 @@ func (e *DataLossError) Error() string {
 			strings.Join(e.UnconfirmedNodes, ", "), clusterstatus.ConfirmationCondition, strings.Join(e.UnconfirmedNodes, ","))
 	}
 	return fmt.Sprintf("the surviving disks may lack acknowledged writes of %s, so nothing was changed; %sstart a lost node on its current disk, "+
-		"or repeat the command with --accept-data-loss, or with --close-lossy-shards to recover only the others", clusterstatus.NameGroups(e.Shards), advice)
+		"or repeat the command with --accept-data-loss, or with --close-lossy-shards to recover only the others; "+
+		"with either flag, the lost nodes must never run again, because they could serve as a second cluster", clusterstatus.NameGroups(e.Shards), advice)
 }

@@ -26,6 +26,8 @@ type GroupPlan struct {
 	Source          Replica
 	// Intact holds the replicas that are proven to have all that they have acknowledged.
 	Intact []Replica
+	// SnapshotRecipients holds the voters that lack an entry which the source has truncated.
+	SnapshotRecipients []Replica
 }
 
 // PlanGroup takes the surviving replicas of one group, at least one.
@@ -43,7 +45,11 @@ func PlanGroup(replicas []Replica) GroupPlan {
 	for _, replica := range replicas {
 		if replica == plan.Source || slices.Contains(plan.Source.Members, replica.ReplicaId) && !lacksEntry(plan.Source.ReplicaLog, replica.Committed) {
 			plan.Restart.Voters = append(plan.Restart.Voters, replica.ReplicaId)
-			plan.HasReadableCopy = plan.HasReadableCopy || !replica.IsDamaged && !plan.needsSnapshot(replica)
+			if lacksEntry(replica.ReplicaLog, plan.Source.TermStarts[0]) {
+				plan.SnapshotRecipients = append(plan.SnapshotRecipients, replica)
+			} else if !replica.IsDamaged {
+				plan.HasReadableCopy = true
+			}
 		}
 	}
 	return plan
@@ -80,11 +86,6 @@ func (p GroupPlan) coversGeneration(clusterMap *wire.ClusterMap) bool {
 	return !slices.ContainsFunc(clusterMap.Groups[p.Source.Group].NodeIds, func(nodeID uint32) bool {
 		return !slices.ContainsFunc(p.Intact, func(replica Replica) bool { return keyspace.GetNodeID(replica.ReplicaId) == nodeID })
 	})
-}
-
-// needsSnapshot reports whether the source has truncated an entry that replica lacks.
-func (p GroupPlan) needsSnapshot(replica Replica) bool {
-	return lacksEntry(replica.ReplicaLog, p.Source.TermStarts[0])
 }
 
 // isStale reports whether replica is known to lack entries that it has acknowledged.

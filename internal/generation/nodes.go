@@ -126,7 +126,9 @@ func IsRetirement(promise *wire.GenerationPromise) bool { return promise.RunId =
 // callSurvivors calls done with the first failure, once each survivor has answered or timed out.
 func (r *Run) callSurvivors(newRequest func(*wire.Node) *wire.RecoveryRequest, done func(error)) {
 	var firstErr error
-	pendingCount := len(r.survivors)
+	for _, node := range r.survivors {
+		r.pendingAddresses = append(r.pendingAddresses, node.Address)
+	}
 	for _, node := range r.survivors {
 		r.callNode(node, newRequest(node), r.config.Loop.Now()+updateTimeout, func(failure *wire.Error) {
 			if failure != nil && firstErr == nil {
@@ -134,7 +136,8 @@ func (r *Run) callSurvivors(newRequest func(*wire.Node) *wire.RecoveryRequest, d
 					firstErr = fmt.Errorf("%w: %w", ErrNodeUnavailable, firstErr)
 				}
 			}
-			if pendingCount--; pendingCount == 0 {
+			index := slices.Index(r.pendingAddresses, node.Address)
+			if r.pendingAddresses = slices.Delete(r.pendingAddresses, index, index+1); len(r.pendingAddresses) == 0 {
 				done(firstErr)
 			}
 		})

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
@@ -72,14 +73,15 @@ type Run struct {
 	hasInspectedTwice bool     // See inspectAgain.
 	confirmedNodeIDs  []uint32 // Of Config.CurrentNodes.
 
-	newestMap      *wire.ClusterMap
-	plannedFromMap *wire.ClusterMap      // The newestMap of the latest makePlan.
-	inspections    map[uint32]inspection // By node ID.
-	damagedShards  []keyspace.GroupID    // See listDamagedShards.
-	survivors      []*wire.Node
-	plan           *Plan                   // nil until the start.
-	promise        *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
-	settlement     *settlement.Settlement  // nil until all survivors have started the generation.
+	newestMap        *wire.ClusterMap
+	plannedFromMap   *wire.ClusterMap      // The newestMap of the latest makePlan.
+	inspections      map[uint32]inspection // By node ID.
+	damagedShards    []keyspace.GroupID    // See listDamagedShards.
+	survivors        []*wire.Node
+	pendingAddresses []string                // The nodes that have yet to answer the current step.
+	plan             *Plan                   // nil until the start.
+	promise          *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
+	settlement       *settlement.Settlement  // nil until all survivors have started the generation.
 }
 
 // Recover starts a run, which calls done once. It must be called on config.Loop.
@@ -91,6 +93,9 @@ func Recover(config Config, done func(Result, error)) *Run {
 
 // Cancel ends the run with cause, unless it has ended. The cluster may then need another run.
 func (r *Run) Cancel(cause error) {
+	if len(r.pendingAddresses) > 0 {
+		cause = fmt.Errorf("waiting for %s: %w", strings.Join(r.pendingAddresses, ", "), cause)
+	}
 	if r.settlement != nil && r.done != nil {
 		if pending := r.settlement.ListPendingShards(); len(pending) > 0 {
 			cause = fmt.Errorf("waiting for %s: %w", clusterstatus.NameGroups(pending), cause)

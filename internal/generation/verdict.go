@@ -12,7 +12,7 @@ import (
 // has all that it has acknowledged. The absence of evidence against it is none: after a restart, an old copy of a disk can be
 // identical to a current one. See journal/recover-verdict.md.
 
-// makePlan plans generation from the latest inspections. It fails at a possible loss that the Config does not allow.
+// makePlan plans generation from the latest inspections. It fails at a possible loss that the Config does not allow, and at a full disk.
 func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if len(r.listInitializedSurvivors()) == 0 {
 		return nil, fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
@@ -23,7 +23,7 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
 		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
 	}
-	return plan, nil
+	return plan, r.checkDiskSpace(plan)
 }
 
 // planWithConfirmation takes the untrusted replicas on the nodes confirmedIDs for current.

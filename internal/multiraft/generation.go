@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -45,12 +46,17 @@ func (h *Host) DescribeLogs(done func([]*wire.ReplicaLog)) {
 			w.loop.After(w.config.Timing.HeartbeatInterval/10, func() { describe(w, finish) })
 			return
 		}
+		var spaces []engine.SpaceID
 		for _, r := range w.replicas {
 			if !r.store.isEmpty() {
-				logsByWorker[w.index] = append(logsByWorker[w.index], r.describeLog())
+				logsByWorker[w.index], spaces = append(logsByWorker[w.index], r.describeLog()), append(spaces, r.store.space)
 			}
 		}
-		finish()
+		w.loop.Go(func() {
+			for index, space := range spaces {
+				logsByWorker[w.index][index].SnapshotBytes = w.config.Engine.MeasureSpace(space)
+			}
+		}, finish)
 	}
 	h.runOnWorkers(describe, func() {
 		done(slices.SortedFunc(slices.Values(slices.Concat(logsByWorker...)), func(a, b *wire.ReplicaLog) int { return cmp.Compare(a.Group, b.Group) }))

@@ -45,11 +45,12 @@ type cluster struct {
 type process struct {
 	*eventloop.Scheduler
 	*Node
-	engine    *engine.Memory
-	log       *wal.Memory
-	isStopped bool
-	isCutOff  bool
-	failure   error
+	engine     *engine.Memory
+	log        *wal.Memory
+	isStopped  bool
+	isCutOff   bool
+	isSyncHung bool
+	failure    error
 	// resumeAt ends a pause, as by SIGSTOP, during which callbacks accumulate.
 	resumeAt time.Duration
 	// clockLag is the total duration of the pauses during which the process's clock has stopped.
@@ -86,7 +87,11 @@ func (p *process) Go(work, done func()) {
 	})
 }
 
-func (p *process) scheduleSync(complete func()) { p.After(networkDelay, complete) }
+func (p *process) scheduleSync(complete func()) {
+	if !p.isSyncHung {
+		p.After(networkDelay, complete)
+	}
+}
 
 // endpoint implements rpc.Sender for a process, or for the client if source is nil.
 type endpoint struct {

@@ -9,7 +9,7 @@ import (
 
 // SingleVoterAdvice applies after a recovery from one disk, and to a directory of data format 1, in which a cluster could grow from one node.
 const SingleVoterAdvice = "the data directory has a single voter, and may be a copy from before its cluster grew; if it is the node's current " +
-	"directory, run `primakv recover`, and otherwise start the node on an empty directory with --join"
+	"directory, run `primakv recover` with the node in --confirm-current, and otherwise start the node on an empty directory with --join"
 
 // ExplainPreVote tells an operator why the pre-votes do not suffice, and what to do.
 func (s *State) ExplainPreVote() string {

@@ -18,6 +18,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 var (
@@ -59,8 +60,10 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 				s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
 				undo()
 			}
-			if s.waitUntil(recoverDelay, s.checkReplicas) != nil && strings.Contains(s.describeReplicas(), recovery.SingleVoterAdvice) {
-				_, err = s.recoverCluster(generation.Config{}) // The only copy has restarted before its first replica was added.
+			if err := s.waitUntil(recoverDelay, s.checkReplicas); err != nil && strings.Contains(s.describeReplicas(), recovery.SingleVoterAdvice) {
+				// The bug of TestOnlyVoterResumesAfterARestart: the only copy has restarted before its first replica was added.
+				knownbug.ExpectRace(t, err)
+				_, err = s.recoverCluster(generation.Config{})
 				require.NoError(t, err)
 			}
 			s.isWorkloadStopped = true
