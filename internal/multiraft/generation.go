@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -76,6 +77,7 @@ func (h *Host) StartGeneration(clusterMap *wire.ClusterMap, restarts []*wire.Gro
 		w.setTopology(topology)
 		for _, r := range w.replicas {
 			r.removalAppliedNodeIDs = nil
+			r.recovery.SetRebuildTarget(recovery.Position{})
 			r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
 			r.updateStore()
 			r.forgetLeader()

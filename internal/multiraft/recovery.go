@@ -25,6 +25,7 @@ func (s *store) lacksEntry(position recovery.Position) bool {
 // startReplica adds the first replica on s of this process.
 func (w *worker) startReplica(s *store) *replica {
 	r := w.addReplica(s, recovery.Start(w.loop.Rand()))
+	r.loadRebuildTarget()
 	if !w.topology.isReplicated {
 		r.recovery.Trust() // No peer can have a later state.
 	}

@@ -168,6 +168,7 @@ func (r *replica) installIncomingSpace(state *wire.ReplicaState, keepsLog bool, 
 	transfer.isInstalling = true
 	state.Group, state.ReplicaId, state.LogSpace = r.group, r.id, 0
 	r.store.copyHardState(state)
+	r.storeRebuildTarget(state)
 	if keepsLog {
 		state.LogSpace = r.store.getLogSpace()
 	}

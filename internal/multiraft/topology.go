@@ -3,23 +3,26 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 // topology is an immutable, indexed cluster map.
 type topology struct {
-	replicaCounts map[uint32]int // By node ID.
-	version       uint64
-	generation    uint64
-	groups        []*wire.Placement
-	addresses     map[uint32]string
+	replicaCounts  map[uint32]int // By node ID.
+	version        uint64
+	generation     uint64
+	clusterVersion clusterversion.Version
+	groups         []*wire.Placement
+	addresses      map[uint32]string
 	// isReplicated is false in a cluster that has one node and can never have another.
 	isReplicated bool
 }
 
 func newTopology(clusterMap *wire.ClusterMap) *topology {
 	t := &topology{version: clusterMap.GetVersion(), generation: clusterMap.GetGeneration(), groups: clusterMap.GetGroups(), addresses: map[uint32]string{}}
+	t.clusterVersion = clusterversion.GetActive(clusterMap)
 	t.isReplicated = clusterMap.GetReplicationFactor() != 1
 	for _, node := range clusterMap.GetNodes() {
 		if node.Address != "" { // A recovery in data format 3 has skipped the ID otherwise.

@@ -4,7 +4,7 @@
 //
 // The fault model is one lost disk per group at a time, and any number of crashes. A replica is trusted if it has
 // caught up with a leader or won an election since it started, and has run continuously since. Otherwise it is
-// recovering, or empty if it has no data. The caller reports an interruption with [State.Distrust].
+// recovering, or empty if it has started without data (rebuild.go). The caller reports an interruption with [State.Distrust].
 //
 // The model in this package's tests checks that these invariants lose no committed entry and need no operator:
 //

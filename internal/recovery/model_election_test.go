@@ -64,6 +64,8 @@ func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign mo
 		return emptyGrant // A lost disk may have any cluster map, so the log check shows nothing.
 	case voter.isEmpty || campaign.last.isBehind(voter.last):
 		return noGrant
+	case voter.isRebuilding():
+		return emptyGrant // A leader has confirmed its membership, so it needs no log check.
 	case voter.isRecovering && m.mutant != restartIsTrusted:
 		return recoveringGrant
 	}

@@ -32,7 +32,8 @@ func (m *modelSearch) restartReplica(s *modelState, id int) {
 }
 
 func (m *modelSearch) mayLoseDisk(s *modelState, id int) bool {
-	return s.used.losses < m.limits.losses && (s.replicas[id].isLost || !slices.ContainsFunc(s.replicas[:], func(other modelReplica) bool { return other.isLost }))
+	return s.used.losses < m.limits.losses &&
+		(m.overlapsWipes || s.replicas[id].isLost || !slices.ContainsFunc(s.replicas[:], func(other modelReplica) bool { return other.isLost }))
 }
 
 // loseDisk restarts the replica id on an empty disk or a stale copy, unless another loss has not ended.
@@ -45,10 +46,13 @@ func (m *modelSearch) loseDisk(s *modelState, id int) {
 	startOn := func(disk modelDisk, step modelStep) {
 		next := m.restart(*s, id, disk)
 		next.used.losses++
-		next.replicas[id].isLost = true
+		next.replicas[id].isLost, next.replicas[id].isOnCopy = true, m.checksPlans && !disk.isEmpty
 		m.visit(&next, step)
 	}
 	startOn(modelDisk{isEmpty: true}, modelStep{"replica %d is wiped in term %d", id, r.term})
+	if m.overlapsWipes {
+		return
+	}
 	for term := range uint8(len(s.terms)) {
 		for index := uint8(1); index <= s.terms[term].lastIndex; index++ {
 			last := s.terms[term].getPosition(index)

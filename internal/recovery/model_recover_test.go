@@ -14,10 +14,10 @@ import (
 
 // `primakv recover` freezes the survivors, and no message of the old generation reaches the new one, which is a new group
 // with one committed log. The model therefore needs no step for it: it runs the real planner in every state, for every
-// set of survivors.
+// set of survivors. A plan gets only what the nodes know, and the confirmations of an operator who knows which disks were restored.
 
 const (
-	planCountsAStaleDisk      modelMutant = "a plan counts a stale disk"
+	planCountsAStaleDisk      modelMutant = "a plan counts a disk without evidence against it"
 	planIgnoresPendingChanges modelMutant = "a plan checks only the committed configuration"
 	planChecksIncomingVoters  modelMutant = "a plan checks the incoming voters of a joint configuration"
 )
@@ -37,6 +37,12 @@ func (m *modelSearch) findUnsafePlan(s *modelState) string {
 			}
 			if violation := s.checkPlan(logs); violation != "" {
 				return fmt.Sprintf("with the survivors %05b, %s", survivors, violation)
+			}
+			for index := range logs {
+				logs[index].IsCurrent = !s.replicas[logs[index].ReplicaId-1].isOnCopy
+			}
+			if violation := s.checkPlan(logs); violation != "" {
+				return fmt.Sprintf("with the survivors %05b and the operator's confirmations, %s", survivors, violation)
 			}
 		}
 	}
@@ -68,7 +74,7 @@ func (m *modelSearch) describeLog(s *modelState, id int, knowsCommits bool) gene
 	encode := func(p logPosition) *wire.LogPosition {
 		return &wire.LogPosition{Term: uint64(p.term), Index: uint64(p.index)}
 	}
-	log := &wire.ReplicaLog{ReplicaId: uint64(id + 1), Last: encode(r.last)}
+	log := &wire.ReplicaLog{ReplicaId: uint64(id + 1), Last: encode(r.last), HasLostState: r.isRebuilding()}
 	committed := s.getCommitted(r.last)
 	for index := uint8(1); index <= r.last.index; index++ {
 		entry := s.getPrefix(r.last, index)
@@ -100,7 +106,7 @@ func (m *modelSearch) describeLog(s *modelState, id int, knowsCommits bool) gene
 
 func TestModelWithRecover(t *testing.T) {
 	for _, test := range []modelCase{
-		{"123", modelBudget{2, 1, 0, 1}, []modelMutant{planCountsAStaleDisk}},
+		{"123", modelBudget{2, 1, 0, 1}, []modelMutant{planCountsAStaleDisk, snapshotEndsTheRebuild}},
 		{"12345", modelBudget{1, 1, 0, 0}, nil},
 		{"12 12&123 123", modelBudget{1, 1, 0, 0}, []modelMutant{planIgnoresPendingChanges}},
 		{"123 123&12 12", modelBudget{1, 1, 0, 0}, []modelMutant{planChecksIncomingVoters}},

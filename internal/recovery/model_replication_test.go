@@ -86,6 +86,12 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 			if index > r.last.index || s.getPrefix(r.last, index) != position {
 				follower.last = position
 			}
+			if r.isEmpty && m.mutant != snapshotEndsTheRebuild {
+				follower.rebuildTarget = logPosition{term, r.targetIndexes[term]}
+			}
+			if !follower.last.isBehind(follower.rebuildTarget) {
+				follower.rebuildTarget = logPosition{}
+			}
 			if position.term == term {
 				follower.matchIndexes[term] = max(r.matchIndexes[term], index)
 			}

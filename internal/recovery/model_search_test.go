@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -31,6 +30,8 @@ type modelSearch struct {
 	limits         modelBudget
 	mutant         modelMutant
 	checksPlans    bool // It adds findUnsafePlan.
+	// overlapsWipes exceeds the fault model: disks are only wiped, but several at a time. The group may then stop.
+	overlapsWipes bool
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -120,7 +121,10 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 	}
 	m.fingerprints[fingerprint] = struct{}{}
 	m.queue = append(m.queue, &tracedState{*s, &modelTrace{m.trace, step}})
-	m.reportViolation(step, cmp.Or(s.findLostEntry(), m.findDeadlock(s)))
+	m.reportViolation(step, s.findLostEntry())
+	if !m.overlapsWipes && m.violation == "" {
+		m.reportViolation(step, m.findDeadlock(s))
+	}
 	if m.checksPlans {
 		m.reportViolation(step, m.findUnsafePlan(s))
 	}

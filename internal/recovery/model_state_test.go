@@ -72,10 +72,11 @@ const (
 )
 
 type modelDisk struct {
-	isEmpty bool
-	term    uint8
-	vote    uint8 // The number of a campaign, or 0.
-	last    logPosition
+	isEmpty       bool
+	term          uint8
+	vote          uint8 // The number of a campaign, or 0.
+	last          logPosition
+	rebuildTarget logPosition // Zero once the log has reached it.
 }
 
 type modelReplica struct {
@@ -84,7 +85,8 @@ type modelReplica struct {
 	outgoingOnly, incomingOnly uint8 // Likewise, for the joint configurations in which it is in only one set.
 	role                       modelRole
 	isRecovering               bool
-	isLost                     bool // Its disk counts against the fault model.
+	isLost                     bool // Its disk counts against the fault model. No rule may read this.
+	isOnCopy                   bool // It is lost, and the operator knows of the restore. Only a search that checks plans sets it.
 
 	targetIndexes [maxModelTerm + 1]uint8           // By term: 0, or the index in its leader's rejoin response.
 	matchIndexes  [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
@@ -112,6 +114,8 @@ func (r *modelReplica) isVoter(configuration uint8) bool { return r.membership>>
 // isMember reports whether the replica is a voter or a learner. Every later voter is a learner.
 func (r *modelReplica) isMember(configuration uint8) bool { return r.membership>>configuration != 0 }
 
+func (r *modelReplica) isRebuilding() bool { return r.rebuildTarget != logPosition{} }
+
 func (r *modelReplica) mayFollow(term uint8) bool {
 	return r.term <= term && (!r.isRecovering || r.targetIndexes[term] != 0)
 }
@@ -123,7 +127,7 @@ func (r *modelReplica) enterTerm(term uint8) {
 }
 
 func (r *modelReplica) endRecovery() {
-	r.isRecovering, r.isLost, r.targetIndexes = false, false, [maxModelTerm + 1]uint8{}
+	r.isRecovering, r.isLost, r.isOnCopy, r.targetIndexes, r.rebuildTarget = false, false, false, [maxModelTerm + 1]uint8{}, logPosition{}
 }
 
 func (t *modelTerm) getPosition(index uint8) logPosition {

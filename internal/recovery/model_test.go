@@ -20,10 +20,11 @@ type modelMutant string
 const (
 	noMutant modelMutant = "all rules"
 
-	restartIsTrusted      modelMutant = "a restart is trusted"
-	rejoinNeedsNoRound    modelMutant = "a rejoin needs no round"
-	rejoinEndsTheRecovery modelMutant = "a rejoin ends the recovery"
-	changeIsASingleStep   modelMutant = "a change has no joint configuration"
+	restartIsTrusted       modelMutant = "a restart is trusted"
+	rejoinNeedsNoRound     modelMutant = "a rejoin needs no round"
+	rejoinEndsTheRecovery  modelMutant = "a rejoin ends the recovery"
+	snapshotEndsTheRebuild modelMutant = "a snapshot ends the rebuild"
+	changeIsASingleStep    modelMutant = "a change has no joint configuration"
 
 	preVoteForAReachedTermIsGranted modelMutant = "a pre-vote for a reached term is granted"
 	preVoteOfAnEarlierRunCounts     modelMutant = "a pre-vote for an earlier run counts"
@@ -137,6 +138,19 @@ func TestExtendedModelBounds(t *testing.T) {
 		t.Skip("requires -large-model")
 	}
 	checkModelCases(t, extendedModelCases)
+}
+
+// Beyond the fault model, a group may wait for a recovery, but must not continue without a committed entry.
+func TestModelWithOverlappingWipes(t *testing.T) {
+	for _, configurations := range []string{"12", "123"} {
+		for _, mutant := range []modelMutant{noMutant, snapshotEndsTheRebuild} {
+			search := modelSearch{configurations: []string{configurations}, limits: modelBudget{2, 1, 1, 2}, mutant: mutant, overlapsWipes: true}
+			search.checksPlans = mutant == noMutant // The mutant must fail in an election.
+			stateCount, violation := search.run()
+			t.Logf("%s, %s: %d states\n%s", configurations, mutant, stateCount, violation)
+			require.Equal(t, mutant == noMutant, violation == "")
+		}
+	}
 }
 
 func checkModelCases(t *testing.T, cases []modelCase) {

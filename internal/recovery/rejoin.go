@@ -59,6 +59,9 @@ func (s *State) checkLog(message *wire.RaftMessage) error {
 func (s *State) HandleRejoinResponse(response *wire.RaftMessage) (leaderMessage *wire.RaftMessage) {
 	if !s.IsTrusted() && response.Challenge == s.runID && response.Term > s.rejoin.acceptedTerm && s.knowsReplicaFence(response, s.replica.ID) {
 		leaderMessage, s.rejoin = s.rejoin.leaderMessage, rejoin{acceptedTerm: response.Term, targetIndex: response.Index}
+		if s.written.Index == 0 {
+			s.rebuildTarget = Position{response.Term, response.Index}
+		}
 	}
 	return leaderMessage
 }

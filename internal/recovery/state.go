@@ -23,6 +23,8 @@ type State struct {
 	// reached is the highest position that the log has had in this process. The fence for a later process of the node is higher.
 	reached Position
 
+	rebuildTarget Position // See rebuild.go.
+
 	rejoin   rejoin
 	election election
 }
@@ -77,7 +79,7 @@ func (s *State) RecordWrite(last Position) {
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
 	message.FenceTerm, message.FenceIndex, message.NodeFences = s.fence.Term, s.fence.Index, s.nodeFences
-	if s.written.Index == 0 {
+	if s.written.Index == 0 || s.IsRebuilding() {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
 	}
 }
