@@ -78,12 +78,16 @@ func (p GroupPlan) intersectsMajorities(voterSets []*wire.VoterSet) bool {
 
 // coversGeneration reports whether the source also has every entry that was committed in the generation of clusterMap.
 // A recovery sets the voters without their acknowledgement, so a log of an earlier generation shows nothing about their
-// majorities. But if every node of the placement is intact and no log has that generation, its source has never started it.
+// majorities. But the group has never started that generation if its source of that time is intact, and has no entry of it.
 func (p GroupPlan) coversGeneration(clusterMap *wire.ClusterMap) bool {
 	if keyspace.GetGeneration(p.Source.Last.Term) >= clusterMap.Generation {
 		return true
 	}
-	return !slices.ContainsFunc(clusterMap.Groups[p.Source.Group].NodeIds, func(nodeID uint32) bool {
+	possibleSourceIDs := clusterMap.Groups[p.Source.Group].NodeIds
+	if sourceIDs := clusterMap.PendingRecovery.GetSourceNodeIds(); len(sourceIDs) == len(clusterMap.Groups) {
+		possibleSourceIDs = []uint32{sourceIDs[p.Source.Group]}
+	}
+	return !slices.ContainsFunc(possibleSourceIDs, func(nodeID uint32) bool {
 		return !slices.ContainsFunc(p.Intact, func(replica Replica) bool { return keyspace.GetNodeID(replica.ReplicaId) == nodeID })
 	})
 }

@@ -3,7 +3,9 @@ package generation
 import (
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -35,6 +37,9 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 	next := newest.CloneVT()
 	next.Generation, next.Version = generation, max(next.Version+skippedMapVersions, generation*mapVersionsPerGeneration)
 	next.OracleFloor += keyspace.RecoveryTimestampSkip
+	if next.ReplicationFactor == 0 { // In a map of data format 1. The metadata leader would count only the survivors.
+		placement.SetReplicationFactor(next)
+	}
 	for _, nodeID := range lostNodeIDs {
 		next.Nodes[nodeID-1].State = wire.NodeState_REMOVED
 	}
@@ -67,6 +72,11 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 	}
 	slices.Sort(lossyShards)
 	next.PendingRecovery = &wire.PendingRecovery{LossyShards: lossyShards}
+	if clusterversion.GetActive(next) >= clusterversion.Version5 {
+		for _, group := range plan.Groups {
+			next.PendingRecovery.SourceNodeIds = append(next.PendingRecovery.SourceNodeIds, keyspace.GetNodeID(group.Restart.SourceReplicaId))
+		}
+	}
 	return plan
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
@@ -96,11 +97,33 @@ func TestReplicaThatMissedAForcedElectionIsNotStale(t *testing.T) {
 // Node 1 has the voters {1, 3}. Generation 1 has the nodes 1 and 2, of which the second had no data.
 func TestGenerationThatASurvivorHasNotStartedNeedsNoLog(t *testing.T) {
 	previous := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 1)
+	previous.ClusterVersion = clusterversion.Base
 	survivors := []Survivor{{NodeID: 1, ClusterMap: previous, Replicas: []Replica{newLog(1, 1, 1)}}, {NodeID: 2, ClusterMap: previous}}
 	survivors[0].Replicas[0].VoterSets[0].ReplicaIds = []uint64{1, 3}
 	next := NewPlan(previous, 1, []uint32{3}, survivors).ClusterMap
+	require.Empty(t, next.PendingRecovery.SourceNodeIds, "a release of that version could not read them")
 	survivors[1].ClusterMap = next
 	require.Empty(t, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards)
 	survivors[0].ClusterMap = next
 	require.Equal(t, []uint32{1}, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards, "node 2 may have served, and lost its disk")
+}
+
+// Node 1 has stored the map of generation 1, and crashed before its first entries. Node 2 has no replica.
+func TestGenerationThatItsSourceHasNotStartedNeedsNoOtherLog(t *testing.T) {
+	previous := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 1)
+	previous.ClusterVersion = clusterversion.Version5
+	survivors := []Survivor{{NodeID: 1, ClusterMap: previous, Replicas: []Replica{newLog(1, 1, 1)}}, {NodeID: 2, ClusterMap: previous}}
+	survivors[0].Replicas[0].VoterSets[0].ReplicaIds = []uint64{1, 3}
+	next := NewPlan(previous, 1, []uint32{3}, survivors).ClusterMap
+	survivors[0].ClusterMap, survivors[1].ClusterMap = next, next
+	require.Empty(t, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards)
+	next.PendingRecovery.SourceNodeIds[1] = 2
+	require.Equal(t, []uint32{1}, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards, "the source has lost its disk")
+}
+
+// A map of data format 1 has no replication factor.
+func TestLostNodesCountForTheReplicationFactor(t *testing.T) {
+	clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}}, 1)
+	clusterMap.ReplicationFactor = 0
+	require.EqualValues(t, 3, NewPlan(clusterMap, 1, []uint32{2}, []Survivor{{NodeID: 1, ClusterMap: clusterMap}}).ClusterMap.ReplicationFactor)
 }

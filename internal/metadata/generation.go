@@ -58,7 +58,8 @@ func (l *leader) updateRecovery(update *wire.RecoveryUpdate) *wire.Error {
 			return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "generation %d has no unfinished recovery of the shards %v", update.Generation, shards)
 		}
 		l.editMap(func(next *wire.ClusterMap) {
-			next.PendingRecovery = &wire.PendingRecovery{LossyShards: slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.PendingRecovery.LossyShards, shards))))}
+			next.PendingRecovery = next.PendingRecovery.CloneVT()
+			next.PendingRecovery.LossyShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.PendingRecovery.LossyShards, shards))))
 		})
 	case *wire.RecoveryUpdate_SkipShards:
 		if l.removeFromRestoreCheck(change.SkipShards.GetShards()...); !l.isRestoreChecked() {

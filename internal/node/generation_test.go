@@ -377,7 +377,7 @@ func TestRestartVoidsThePlanAndTheClusterResumes(t *testing.T) {
 	c.stopNode(5)
 	c.scheduler.Advance(10 * time.Second)
 	run := c.startRecovery(generation.Config{}, 5)
-	c.scheduler.Advance(2 * networkDelay)
+	c.scheduler.Advance(2*networkDelay + time.Millisecond) // The inspection includes one call of Go.
 	c.restartNode(4)
 	_, err := c.finishRecovery(run)
 	require.EqualError(t, err, "the plan is void: node 4 at host0004:7400: the node has restarted")

@@ -425,7 +425,9 @@ func (x *GroupRestart) GetIsEmpty() bool {
 type PendingRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that may have lost acknowledged entries, in ascending order.
-	LossyShards   []uint32 `protobuf:"varint,1,rep,packed,name=lossy_shards,json=lossyShards,proto3" json:"lossy_shards,omitempty"`
+	LossyShards []uint32 `protobuf:"varint,1,rep,packed,name=lossy_shards,json=lossyShards,proto3" json:"lossy_shards,omitempty"`
+	// The node of each GroupRestart.source_replica_id, indexed by group. It is empty before cluster version 5.
+	SourceNodeIds []uint32 `protobuf:"varint,2,rep,packed,name=source_node_ids,json=sourceNodeIds,proto3" json:"source_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (*PendingRecovery) Descriptor() ([]byte, []int) {
 func (x *PendingRecovery) GetLossyShards() []uint32 {
 	if x != nil {
 		return x.LossyShards
+	}
+	return nil
+}
+
+func (x *PendingRecovery) GetSourceNodeIds() []uint32 {
+	if x != nil {
+		return x.SourceNodeIds
 	}
 	return nil
 }
@@ -889,9 +898,10 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x19\n" +
-	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\"4\n" +
+	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\"\\\n" +
 	"\x0fPendingRecovery\x12!\n" +
-	"\flossy_shards\x18\x01 \x03(\rR\vlossyShards\"\xb0\x02\n" +
+	"\flossy_shards\x18\x01 \x03(\rR\vlossyShards\x12&\n" +
+	"\x0fsource_node_ids\x18\x02 \x03(\rR\rsourceNodeIds\"\xb0\x02\n" +
 	"\x0eRecoveryUpdate\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
