@@ -40,7 +40,7 @@ type Job struct {
 
 	// The queue sets the remaining fields.
 	State   State
-	Attempt uint32    // The number of attempts so far.
+	Attempt uint32    // The number of attempts so far. It decreases when a claim is undone, so Lease.Attempt identifies a claim.
 	EndedAt time.Time // Set if State is Finished or Dead.
 	// UncountedClaims is the number of claims that were no attempt, because WaitAndClaim never returned them.
 	UncountedClaims uint32

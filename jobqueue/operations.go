@@ -202,8 +202,8 @@ func (q *Queue) RequeueStalled(ctx context.Context, txn Txn, partition int, now 
 	if len(stalled) == 0 {
 		return Job{}, Lease{}, cmp.Or(err, ErrEmpty)
 	}
-	job = requeueOrExpire(stalled[0].job, now, 0)
-	return job, stalled[0].lease, q.endAttempt(ctx, txn, job, stalled[0].entry)
+	job, err = q.revokeLease(ctx, txn, stalled[0], now)
+	return job, stalled[0].lease, err
 }
 
 // DeleteOldest deletes the oldest job in one shared partition that reached state, Finished or Dead,
@@ -252,12 +252,13 @@ func (q *Queue) deleteJob(ctx context.Context, txn Txn, entry layout.StoredEntry
 	if err := q.moveEntry(ctx, txn, entry, Entry{}, 0); err != nil {
 		return err
 	}
-	return checkWrites(ctx, txn, txn.Delete(q.keys.AppendJob(buffers.key, entry.JobID[:])))
+	return checkWrites(ctx, txn, txn.Delete(q.keys.AppendJob(buffers.key, entry.JobID[:])), txn.Delete(q.keys.AppendRevocations(buffers.key, entry.JobID)))
 }
 
+// requeueOrExpire also sets the ReadyAt of a job that expires, which applies if a release revives it.
 func requeueOrExpire(job Job, now time.Time, delay time.Duration) Job {
-	if readyAt := now.Add(delay); job.canRunAt(readyAt) {
-		job.State, job.ReadyAt = Ready, readyAt
+	if job.ReadyAt = now.Add(delay); job.canRunAt(job.ReadyAt) {
+		job.State = Ready
 	} else {
 		job.State, job.EndedAt = Dead, now
 	}

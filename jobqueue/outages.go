@@ -191,6 +191,9 @@ func (q *Queue) iterateNeededKeys(txn Txn, entries ...layout.StoredEntry) iter.S
 				next := layout.Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}
 				keys = append(keys, q.keys.AppendLease(nil, entry.JobID[:]), q.appendEntryKey(nil, next, partition))
 			}
+			if entry.State == Running || entry.State == Dead {
+				keys = append(keys, q.keys.AppendRevocations(nil, entry.JobID))
+			}
 			for _, key := range keys {
 				if !yield(key) {
 					return

@@ -31,7 +31,8 @@ func (c *claimCall) renewAgedLeases(ctx context.Context, claimed []ClaimedJob) [
 		if claimed = renewed; len(claimed) == 0 {
 			startedAt = c.claimedAt // A claim follows, which may be slower than a renewal.
 		}
-		c.commitAllowance = 2 * time.Since(startedAt)
+		// The second bound keeps one pause of this process from lengthening the next leases by twice its duration.
+		c.commitAllowance = min(2*time.Since(startedAt), 2*c.commitAllowance+c.queue.config.LeaseDuration)
 	}
 	return claimed
 }
@@ -66,7 +67,7 @@ func (c *claimCall) commitRenewal(ctx context.Context, claimed []ClaimedJob) (re
 	return renewed, omitted
 }
 
-// startReleases commits releaseJob at most once for each job, through any outage, unless the client is closed. Each
+// startReleases commits releaseJob for each job, through any outage, unless the client is closed. Each
 // job has its own transaction, so that it waits for no shard of another.
 func (c *claimCall) startReleases(claimed ...ClaimedJob) {
 	for _, job := range claimed {
@@ -78,18 +79,18 @@ func (c *claimCall) startReleases(claimed ...ClaimedJob) {
 	}
 }
 
-// commitRelease returns false if it has certainly written nothing, and a later call may succeed.
+// commitRelease returns false if it may have written nothing, and a later call may succeed.
 func (c *claimCall) commitRelease(claimed ClaimedJob) (isFinal bool) {
 	ctx := context.Background()
 	err := c.client.Update(ctx, func(txn *primakv.Txn) error { return c.queue.releaseJob(ctx, txn, claimed, time.Now()) })
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
-		return settleTxn(c.client, unknown.ID) != primakv.Aborted
+		return settleTxn(c.client, unknown.ID) == primakv.Committed
 	}
-	finalErrors := []error{nil, primakv.ErrClosed, primakv.ErrTxnTooOld, primakv.ErrTooLarge, ErrCorrupt}
+	finalErrors := []error{nil, primakv.ErrClosed, primakv.ErrTooLarge, ErrCorrupt}
 	return slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(err, final) })
 }
 
-// settleTxn aborts the transaction id unless it has committed. It returns neither state if client is closed.
+// settleTxn aborts the transaction id unless it has committed. It returns neither state if client is closed, or the outcome has expired.
 func settleTxn(client claimClient, id primakv.TxnID) primakv.State {
 	for ; ; time.Sleep(repeatDelay) {
 		outcome, err := client.Abort(context.Background(), id)
@@ -103,7 +104,8 @@ func settleTxn(client claimClient, id primakv.TxnID) primakv.State {
 }
 
 // releaseJob uncounts the attempt of claimed, which no worker has received. It makes the job Ready if claimed still holds
-// the lease, or if the job has since run out of attempts. Job.countClaims stays the same, so no fencing token repeats.
+// the lease, or if the job has since run out of attempts. It is idempotent, and ignores a claim that has not committed,
+// because it removes the token of claimed from the lease or from the revocation list.
 func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time) error {
 	id := claimed.Job.ID
 	values, err := txn.BatchGet(ctx, [][]byte{q.keys.AppendJob(nil, id[:]), q.keys.AppendLease(nil, id[:])})
@@ -114,22 +116,52 @@ func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, now
 	if err != nil || !stored.canDescendFrom(claimed.Job) {
 		return err
 	}
-	job := stored
-	job.Attempt, job.UncountedClaims = job.Attempt-1, job.UncountedClaims+1
-	if lease, lossErr := checkLease(claimed.Lease, values[1]); lossErr == nil {
+	job := stored.uncountAttempt()
+	if lease, lossErr := checkLease(claimed.Lease, values[1]); lossErr == nil && stored.State == Running {
 		job = requeueOrExpire(job, now, 0)
 		job.ReadyAt = stored.ReadyAt // The job keeps its position.
 		return q.endAttempt(ctx, txn, job, q.locateSharedEntry(lease.Entry()))
 	}
-	if job.State == Dead && !stored.canRunAt(now) && job.canRunAt(now) {
+	tokens, err := q.readRevocations(ctx, txn, id)
+	index := slices.Index(tokens, claimed.Lease.Token)
+	switch {
+	case err != nil:
+		return err
+	case index >= 0:
+		if err := q.putRevocations(ctx, txn, id, slices.Delete(tokens, index, index+1)); err != nil {
+			return err
+		}
+	case len(tokens) > 0 || !stored.isExpiredByRevocationOf(claimed.Job):
+		return nil
+	}
+	if job.State == Dead && !stored.canRunAt(now) && job.canRunAt(now) && job.canRunAt(job.ReadyAt) {
 		job.State, job.EndedAt = Ready, time.Time{}
 		return q.putJob(ctx, txn, job, q.locateSharedEntry(stored.Entry()), job.Entry())
 	}
 	return txn.Put(q.keys.AppendJob(nil, id[:]), layout.AppendJob(nil, layout.Job(job)))
 }
 
-// canDescendFrom is false if j is evidently another job, which has reused the ID of claimed after its deletion.
+// uncountAttempt keeps countClaims the same, so no fencing token repeats. A payload that only an earlier version
+// accepted leaves no space for UncountedClaims, so that job gets a further attempt instead.
+func (j Job) uncountAttempt() Job {
+	if len(j.Payload) <= layout.MaxPayloadSize(j.Tenant) {
+		j.Attempt, j.UncountedClaims = j.Attempt-1, j.UncountedClaims+1
+	} else if j.MaxAttempts > 0 {
+		j.MaxAttempts++
+	}
+	return j
+}
+
+// canDescendFrom is false if j is evidently another job, which has reused the ID of claimed. The revocation list of
+// claimed may have outlived a deletion by an earlier version, or a recovery with data loss.
 func (j Job) canDescendFrom(claimed Job) bool {
 	return j.Attempt > 0 && j.countClaims() >= claimed.countClaims() && j.Tenant == claimed.Tenant &&
-		j.MaxAttempts == claimed.MaxAttempts && j.Deadline.Equal(claimed.Deadline) && bytes.Equal(j.Payload, claimed.Payload)
+		j.MaxAttempts >= claimed.MaxAttempts && j.Deadline.Equal(claimed.Deadline) && bytes.Equal(j.Payload, claimed.Payload)
+}
+
+// isExpiredByRevocationOf recognizes what the RequeueStalled of an earlier version, which writes no revocation list,
+// makes of claimed in its last attempt. A new job with the same ID and no such list expires only with a new ReadyAt.
+func (j Job) isExpiredByRevocationOf(claimed Job) bool {
+	return j.State == Dead && j.countClaims() == claimed.countClaims() && j.Attempt == claimed.Attempt &&
+		j.MaxAttempts == claimed.MaxAttempts && j.ReadyAt.Equal(claimed.ReadyAt)
 }

@@ -90,15 +90,14 @@ func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, l
 		}
 		return err
 	}
-	// A pause of this process can outlast the snapshot. Should such a claim have committed, RequeueStalled
-	// finds its job, as it does after any stall.
-	for err = c.client.Update(ctx, claim); errors.Is(err, primakv.ErrTxnTooOld) && ctx.Err() == nil; {
+	// A pause of this process can outlast the snapshot.
+	for err = c.client.Update(ctx, claim); errors.Is(err, primakv.ErrTxnTooOld) && !errors.Is(err, primakv.ErrOutcomeUnknown) && ctx.Err() == nil; {
 		err = c.client.Update(ctx, claim)
 	}
 	leased := slices.DeleteFunc(claimed, func(job ClaimedJob) bool { return job.Job.State == Dead })
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
 		c.releases.Go(func() {
-			if settleTxn(c.client, unknown.ID) == primakv.Committed {
+			if settleTxn(c.client, unknown.ID) != primakv.Aborted {
 				c.startReleases(leased...)
 			}
 		})
@@ -107,6 +106,8 @@ func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, l
 	case err == nil:
 		return leased, nil
 	case errors.Is(err, context.Canceled) && ctx.Err() == nil: // By CancelCommitInOutage.
+		return nil, nil
+	case errors.Is(err, primakv.ErrTxnTooOld) && ctx.Err() == nil: // The outcome has expired.
 		return nil, nil
 	default:
 		return nil, err

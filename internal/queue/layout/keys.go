@@ -8,6 +8,7 @@
 //	{x PARTITION} TIME ID                     entry of the Running (lease-expiry) index
 //	{f PARTITION} TIME ID                     entry of the Finished index
 //	{d PARTITION} TIME ID                     entry of the Dead index
+//	} {f PARTITION} ID                        revocation list, on the shard of the job's Finished entry
 //	} {c PARTITION : TENANT} STATE            counter
 //	{c PARTITION : TENANT} STATE              legacy counter, of layout version 1
 //	} {c0: TENANT} e                          present once the migration has corrected the tenant's counters
@@ -122,6 +123,11 @@ func (k Keys) AppendReadyEntry(buffer []byte, entry Entry, partition int, sequen
 func (k Keys) AppendSharedEntry(buffer []byte, entry Entry) []byte {
 	key := k.AppendPartition(buffer, entry.State, "", SelectPartition(entry.JobID, SharedPartitionCount))
 	return append(appendTime(key, entry.Time), entry.JobID[:]...)
+}
+
+// AppendRevocations appends the key of the revocation list of the job id.
+func (k Keys) AppendRevocations(buffer []byte, id ID) []byte {
+	return append(k.appendTag(buffer, "}{", stateLetters[Finished], "", SelectPartition(id, SharedPartitionCount)), id[:]...)
 }
 
 // Counter identifies a counter. Only the sum over the partitions of a tenant is meaningful.

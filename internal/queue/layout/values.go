@@ -17,11 +17,13 @@ import (
 //	lease    2 ATTEMPT EXPIRY TOKEN TENANT; version 1 has no TOKEN
 //	entry    "{" 2 TENANT; version 1 is TENANT alone
 //	         "{" 3 PAYLOAD_SIZE TENANT, if it is Ready and its payload exceeds maxUnsizedPayloadSize
+//	revocation list   1 TOKEN...
 //
 // Counters, partition counts and the Marker are the 8-byte little-endian integers of Txn.Add.
 const (
 	jobVersion, extendedJobVersion = 1, 2
 	leaseVersion                   = 2
+	revocationsVersion             = 1
 	entryHeader, sizedEntryHeader  = "{\x02", "{\x03"
 
 	// maxUnsizedPayloadSize lets the payloads of a full batch of claims fit one transaction.
@@ -162,6 +164,25 @@ func DecodeLease(id ID, value []byte) (Lease, error) {
 	}
 	lease.Attempt, lease.Expiry = binary.BigEndian.Uint32(value[1:]), decodeTime(value[5:])
 	return lease, nil
+}
+
+// EncodeRevocations returns the value of a revocation list.
+func EncodeRevocations(tokens []uint64) []byte {
+	value := []byte{revocationsVersion}
+	for _, token := range tokens {
+		value = binary.BigEndian.AppendUint64(value, token)
+	}
+	return value
+}
+
+// DecodeRevocations returns no token for an absent or malformed value, which the next writer replaces.
+func DecodeRevocations(value []byte) (tokens []uint64) {
+	if len(value)%integerSize == 1 && value[0] == revocationsVersion {
+		for token := range slices.Chunk(value[1:], integerSize) {
+			tokens = append(tokens, binary.BigEndian.Uint64(token))
+		}
+	}
+	return tokens
 }
 
 // AppendEntryValue appends the value of entry. payloadSize matters only if entry is Ready.
