@@ -40,6 +40,7 @@ func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now ti
 
 // DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
 // The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
+// On a recovered cluster, it reads the record of an entry that may precede the recovery, and returns that error if they disagree.
 func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
@@ -49,6 +50,15 @@ func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 		return err
 	}
 	stored := q.locateSharedEntry(entry)
+	if q.mayPrecedeRecovery(txn, entry) {
+		values, err := txn.BatchGet(ctx, q.listRecordKeys(nil, stored))
+		if err != nil {
+			return err
+		}
+		if _, defect := checkEntry(stored, values); defect != noDefect {
+			return fmt.Errorf("%w: the record of job %v does not match its %v entry", primakv.ErrConditionFailed, entry.JobID, entry.State)
+		}
+	}
 	if err := txn.DeleteIf(stored.Key, layout.AppendEntryValue(buffers.expected, layout.Entry(entry), 0)); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 // indexedJob is an index entry with the records that it refers to.
 type indexedJob struct {
 	entry layout.StoredEntry
-	job   Job   // Zero if entry is Finished or Dead and needed no check.
+	job   Job   // Zero if entry is Finished or Dead and the record is unreadable.
 	lease Lease // Set if entry is Running.
 }
 
@@ -60,14 +60,11 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 	return nil, filter.mayHideJob(), nil
 }
 
-// listRecordKeys appends the keys that decide whether entry is valid. The record of a Finished or
-// Dead job never changes, so deleting it needs no read.
+// listRecordKeys appends the keys that decide whether entry is valid. Even a Finished or Dead one can be stale: after
+// a recovery with data loss, its ID may belong to a new job.
 func (q *Queue) listRecordKeys(keys [][]byte, entry layout.StoredEntry) [][]byte {
-	switch {
-	case entry.State == Running:
-		return append(keys, q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendLease(nil, entry.JobID[:]))
-	case entry.State == Ready || entry.IsVersion1:
-		return append(keys, q.keys.AppendJob(nil, entry.JobID[:]))
+	if keys = append(keys, q.keys.AppendJob(nil, entry.JobID[:])); entry.State == Running {
+		return append(keys, q.keys.AppendLease(nil, entry.JobID[:]))
 	}
 	return keys
 }
@@ -107,9 +104,6 @@ const (
 
 // checkEntry compares entry with the values of the keys of listRecordKeys.
 func checkEntry(entry layout.StoredEntry, values [][]byte) (indexedJob, entryDefect) {
-	if len(values) == 0 {
-		return indexedJob{entry: entry}, noDefect
-	}
 	job, err := decodeJob(entry.JobID, values[0])
 	indexed, implied := indexedJob{entry: entry, job: job}, job.Entry()
 	if entry.State == Running {
@@ -123,6 +117,8 @@ func checkEntry(entry layout.StoredEntry, values [][]byte) (indexedJob, entryDef
 	switch {
 	case values[0] == nil:
 		return indexed, staleEntry
+	case err != nil && checkEnded(entry.State) == nil:
+		return indexed, noDefect
 	case err != nil:
 		return indexed, unreadableRecord
 	case implied.State != entry.State || !implied.Time.Equal(entry.Time) || entry.State == Ready && implied.Tenant != entry.Tenant:

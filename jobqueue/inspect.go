@@ -114,18 +114,78 @@ func (q *Queue) ListLeases(ctx context.Context, txn *primakv.Txn, idPrefix []byt
 	return listRecords(ctx, txn, q.keys, q.keys.AppendLease(nil, idPrefix), decodeLease)
 }
 
-// ListIndex iterates in time order over one partition of the index of state. tenant is ignored
-// unless state is Ready.
+// ListIndex iterates in time order over one partition of the index of state. tenant is ignored unless state is Ready.
+// Like Claim, it then includes the partitions of a higher count that equal partition modulo the count of q.
 func (q *Queue) ListIndex(ctx context.Context, txn *primakv.Txn, state State, tenant string, partition int) iter.Seq2[Entry, error] {
-	if err := q.checkPartition(state, tenant, partition); err != nil {
-		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
-	}
-	prefix := q.keys.AppendPartition(nil, state, tenant, partition)
 	return func(yield func(Entry, error) bool) {
+		prefixes, err := q.listServedPrefixes(ctx, txn, state, tenant, partition)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for entry, err := range q.mergePartitions(ctx, txn, state, prefixes) {
+			if !yield(Entry(entry.Entry), err) {
+				return
+			}
+		}
+	}
+}
+
+// listServedPrefixes returns the prefixes of the stored partitions that partition stands for.
+func (q *Queue) listServedPrefixes(ctx context.Context, txn Txn, state State, tenant string, partition int) (prefixes [][]byte, err error) {
+	if err := q.checkPartition(state, tenant, partition); err != nil {
+		return nil, err
+	}
+	if state != Ready {
+		return [][]byte{q.keys.AppendPartition(nil, state, tenant, partition)}, nil
+	}
+	if err := q.waitForCatalog(ctx, txn); err != nil { // Only the catalog has the partitions of the first release.
+		return nil, err
+	}
+	values, err := txn.BatchGet(ctx, [][]byte{q.keys.PartitionCount(tenant)})
+	if err != nil {
+		return nil, err
+	}
+	for count := max(layout.DecodePartitionCount(values[0]), q.countKnownPartitions(getClient(txn), tenant)); partition < count; partition += q.PartitionCount(tenant) {
+		prefixes = append(prefixes, q.keys.AppendPartition(nil, Ready, tenant, partition))
+	}
+	return prefixes, nil
+}
+
+// mergePartitions yields the entries of the partitions with prefixes in time order. An error ends the sequence.
+func (q *Queue) mergePartitions(ctx context.Context, txn Txn, state State, prefixes [][]byte) iter.Seq2[layout.StoredEntry, error] {
+	if len(prefixes) == 1 {
+		return q.scanEntries(ctx, txn, state, prefixes[0])
+	}
+	return func(yield func(layout.StoredEntry, error) bool) {
+		left, stop := iter.Pull2(q.mergePartitions(ctx, txn, state, prefixes[:len(prefixes)/2]))
+		defer stop()
+		head, err, hasHead := left()
+		for entry, rightErr := range q.mergePartitions(ctx, txn, state, prefixes[len(prefixes)/2:]) {
+			for ; hasHead && rightErr == nil && (err != nil || !head.Time.After(entry.Time)); head, err, hasHead = left() {
+				if !yield(head, err) || err != nil {
+					return
+				}
+			}
+			if !yield(entry, rightErr) || rightErr != nil {
+				return
+			}
+		}
+		for hasHead && yield(head, err) {
+			head, err, hasHead = left()
+		}
+	}
+}
+
+// scanEntries yields the entries whose keys start with prefix. An error ends the sequence.
+func (q *Queue) scanEntries(ctx context.Context, txn Txn, state State, prefix []byte) iter.Seq2[layout.StoredEntry, error] {
+	return func(yield func(layout.StoredEntry, error) bool) {
 		for pair, err := range scanPrefix(ctx, txn, prefix) {
 			if err != nil {
-				yield(Entry{}, err)
-			} else if entry, ok := q.keys.DecodeEntry(state, pair.Key, pair.Value); ok && !yield(Entry(entry.Entry), nil) {
+				yield(layout.StoredEntry{}, err)
+				return
+			}
+			if entry, ok := q.keys.DecodeEntry(state, pair.Key, pair.Value); ok && !yield(entry, nil) {
 				return
 			}
 		}

@@ -3,7 +3,6 @@ package jobqueue
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -162,23 +161,17 @@ func (q *Queue) storeLegacyPartitionCounts(ctx context.Context, client *primakv.
 	})
 }
 
-// replaceLegacyCounters corrects the counts, and only then deletes the legacy counters. The first release accepted
+// replaceLegacyCounters repairs the indexes and the counts, and only then deletes the legacy counters. The first release accepted
 // a duplicate Enqueue, which added to a counter and either rewrote an entry or left a stale one.
 func (q *Queue) replaceLegacyCounters(ctx context.Context, client *primakv.Client) error {
 	counters, err := q.listLegacyCounters(ctx, client)
 	if err != nil || len(counters) == 0 {
 		return err
 	}
-	var corrections map[string]Counts
-	if err := client.View(ctx, func(txn *primakv.Txn) (err error) {
-		corrections, err = q.recountEntries(ctx, client, txn)
-		return err
-	}); err != nil {
+	if err := client.View(ctx, func(txn *primakv.Txn) error { return q.upgradeIndexes(ctx, client, txn) }); err != nil {
 		return err
 	}
-	if err := processConcurrently(ctx, slices.Collect(maps.Keys(corrections)), func(ctx context.Context, tenant string) error {
-		return q.correctCounters(ctx, client, tenant, corrections[tenant])
-	}); err != nil {
+	if err := q.repairQueue(ctx, client); err != nil {
 		return err
 	}
 	return processConcurrently(ctx, slices.Collect(slices.Chunk(counters, migrationBatchSize)), func(ctx context.Context, batch []layout.Counter) error {
@@ -186,52 +179,23 @@ func (q *Queue) replaceLegacyCounters(ctx context.Context, client *primakv.Clien
 	})
 }
 
-// recountEntries returns the entries minus the counters of each tenant for which they differ in snapshot. No
-// operation changes that difference. It also runs upgradeEntries on the entries that can be stale.
-func (q *Queue) recountEntries(ctx context.Context, client *primakv.Client, snapshot *primakv.Txn) (differences map[string]Counts, err error) {
-	differences = map[string]Counts{}
-	isPartitioned, firstPartitions := map[string]bool{}, map[layout.LegacySuffix]int{}
-	addDifference := func(tenant string, state State, delta int64) {
-		if counts := differences[tenant]; state != 0 {
-			counts[state] += delta
-			differences[tenant] = counts
-		}
-	}
-	for _, isLegacy := range []bool{false, true} {
-		if err := q.scanCounters(ctx, snapshot, isLegacy, func(counter layout.Counter, value int64) bool {
-			addDifference(counter.Tenant, counter.State, -value)
-			isPartitioned[counter.Tenant] = isPartitioned[counter.Tenant] || counter.Partition > 0
-			return true
-		}); err != nil {
-			return nil, err
-		}
-	}
-	// A job that was enqueued again while Running still has its lease. A heartbeat gives that stale entry the current
-	// version, and a completion makes the Ready entry stale. So all Running entries are checked, and before the others.
-	for _, state := range []State{Running, Ready, Finished, Dead} {
-		upgrades, ctx := errgroup.WithContext(ctx)
-		upgrades.SetLimit(migrationConcurrency)
+// upgradeIndexes runs upgradeEntries on the entries of version 1 in snapshot.
+func (q *Queue) upgradeIndexes(ctx context.Context, client *primakv.Client, snapshot *primakv.Txn) error {
+	upgrades, ctx := errgroup.WithContext(ctx)
+	upgrades.SetLimit(migrationConcurrency)
+	for state := Ready; state <= Dead; state++ {
 		startUpgrade := func(keys [][]byte) {
 			upgrades.Go(func() error {
 				return client.Update(ctx, func(txn *primakv.Txn) error { return q.upgradeEntries(ctx, txn, state, keys) })
 			})
 		}
 		var batch [][]byte
-		for pair, err := range scanPrefix(ctx, snapshot, q.keys.IndexPrefix(state)) {
+		for entry, err := range q.scanEntries(ctx, snapshot, state, q.keys.IndexPrefix(state)) {
 			if err != nil {
-				return nil, cmp.Or(upgrades.Wait(), err)
+				return cmp.Or(upgrades.Wait(), err)
 			}
-			entry, ok := q.keys.DecodeEntry(state, pair.Key, pair.Value)
-			if !ok {
-				continue
-			}
-			if addDifference(entry.Tenant, state, 1); entry.IsVersion1 || state == Running {
-				batch = append(batch, pair.Key)
-			}
-			if state == Ready && isPartitioned[entry.Tenant] {
-				if err := q.removeRepeatedEntry(ctx, client, entry, firstPartitions); err != nil {
-					return nil, cmp.Or(upgrades.Wait(), err)
-				}
+			if entry.IsVersion1 {
+				batch = append(batch, entry.Key)
 			}
 			if len(batch) == migrationBatchSize {
 				startUpgrade(batch)
@@ -239,33 +203,8 @@ func (q *Queue) recountEntries(ctx context.Context, client *primakv.Client, snap
 			}
 		}
 		startUpgrade(batch)
-		if err := upgrades.Wait(); err != nil {
-			return nil, err
-		}
 	}
-	maps.DeleteFunc(differences, func(tenant string, counts Counts) bool { return counts == Counts{} || q.checkTenant(tenant) != nil })
-	return differences, nil
-}
-
-// removeRepeatedEntry removes a Ready entry if an earlier partition has an equal one, as after a duplicate Enqueue under
-// another partition count. The job's record contradicts neither. firstPartitions holds the entries of earlier calls.
-func (q *Queue) removeRepeatedEntry(ctx context.Context, client *primakv.Client, entry layout.StoredEntry, firstPartitions map[layout.LegacySuffix]int) error {
-	suffix := entry.Key[len(q.keys.AppendPartition(nil, Ready, entry.Tenant, entry.Partition)):]
-	if len(suffix) != len(layout.LegacySuffix{}) {
-		return nil
-	}
-	first, isRepeated := firstPartitions[layout.LegacySuffix(suffix)]
-	if !isRepeated || first == entry.Partition {
-		firstPartitions[layout.LegacySuffix(suffix)] = entry.Partition
-		return nil
-	}
-	return client.Update(ctx, func(txn *primakv.Txn) error {
-		values, err := txn.BatchGet(ctx, [][]byte{entry.Key, append(q.keys.AppendPartition(nil, Ready, entry.Tenant, first), suffix...)})
-		if err != nil || values[0] == nil || values[1] == nil {
-			return err
-		}
-		return q.moveEntry(ctx, txn, entry, Entry{}, 0)
-	})
+	return upgrades.Wait()
 }
 
 // upgradeEntries removes the stale entries among keys, and gives the others the current version, so that a rerun skips them.
@@ -291,21 +230,6 @@ func (q *Queue) upgradeEntries(ctx context.Context, txn Txn, state State, keys [
 				err = cmp.Or(err, txn.Put(indexed.entry.Key, layout.AppendEntryValue(nil, indexed.entry.Entry, len(indexed.job.Payload))))
 			}
 		}
-	}
-	return err
-}
-
-// correctCounters adds differences to the counters of tenant, unless another run has. It reads nothing, so it conflicts with no operation.
-func (q *Queue) correctCounters(ctx context.Context, client *primakv.Client, tenant string, differences Counts) error {
-	err := client.Update(ctx, func(txn *primakv.Txn) error {
-		err := txn.PutIf(q.keys.AppendCounter(nil, layout.Counter{Tenant: tenant}), layout.EncodeInteger(layout.Version), nil)
-		for state := Ready; state <= Dead; state++ {
-			err = cmp.Or(err, txn.Add(q.keys.AppendCounter(nil, layout.Counter{State: state, Tenant: tenant}), differences[state]))
-		}
-		return err
-	})
-	if errors.Is(err, primakv.ErrConditionFailed) {
-		return nil
 	}
 	return err
 }

@@ -198,6 +198,9 @@ func (q *Queue) RequeueStalled(ctx context.Context, txn Txn, partition int, now 
 	if err := q.checkPartition(Running, "", partition); err != nil {
 		return Job{}, Lease{}, err
 	}
+	if client := getClient(txn); client != nil && partition == 0 {
+		q.startDiscovery(client)
+	}
 	stalled, _, err := q.takeHead(ctx, txn, Running, "", partition, now, 1)
 	if len(stalled) == 0 {
 		return Job{}, Lease{}, cmp.Or(err, ErrEmpty)
@@ -216,7 +219,7 @@ func (q *Queue) DeleteOldest(ctx context.Context, txn Txn, state State, partitio
 	return deleted[0], nil
 }
 
-// DeleteOldestBatch is like DeleteOldest for 1 to limit jobs, in the same number of round trips.
+// DeleteOldestBatch is like DeleteOldest for 1 to limit jobs. Its size and round trips are those of ClaimBatch.
 func (q *Queue) DeleteOldestBatch(ctx context.Context, txn Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
 	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
@@ -274,7 +277,10 @@ func (q *Queue) readLeasedJob(ctx context.Context, txn Txn, lease Lease) (job Jo
 	if stored, err = checkLease(lease, values[1]); err != nil {
 		return Job{}, Lease{}, err
 	}
-	job, err = decodeJob(lease.JobID, values[0])
+	if job, err = decodeJob(lease.JobID, values[0]); values[0] == nil || err == nil && job.State != Running {
+		// A recovery with data loss has kept the lease, but not its claim. The ID may belong to a new job.
+		return Job{}, Lease{}, fmt.Errorf("attempt %d of job %v, which is not running: %w", lease.Attempt, lease.JobID, ErrLeaseLost)
+	}
 	return job, stored, err
 }
 

@@ -183,9 +183,13 @@ func (q *Queue) iterateRecordKeys(entries ...layout.StoredEntry) iter.Seq[[]byte
 
 // iterateNeededKeys yields a key of each further shard that taking entries from their index writes. See also passExpiringJobs.
 func (q *Queue) iterateNeededKeys(txn Txn, entries ...layout.StoredEntry) iter.Seq[[]byte] {
+	partitions := make([]int, len(entries)) // The sequence may run under the mutex of txn.
+	for index, entry := range entries {
+		partitions[index] = q.selectKnownPartition(txn, Entry(entry.Entry))
+	}
 	return func(yield func([]byte) bool) {
-		for _, entry := range entries {
-			partition := q.selectKnownPartition(getClient(txn), Entry(entry.Entry))
+		for index, entry := range entries {
+			partition := partitions[index]
 			keys := [][]byte{q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendCounter(nil, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition})}
 			if nextState, hasLease := map[State]State{Ready: Running, Running: Ready}[entry.State]; hasLease {
 				next := layout.Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,8 @@ import (
 
 // The users of a queue may disagree on Config.Partitions, as they do during a rolling change. Each writes only
 // partitions below the tenant's stored count, which it raises first, so that the others find every job and counter.
-// A claim that finds a job needs no count. Only ErrEmpty needs a current catalog.
+// A claim that finds a job needs no count. Only ErrEmpty needs a current catalog. A restore or a recovery can lower a stored
+// count, so a write relies only on one that was read in its own generation.
 
 const (
 	// probeDistance is the number of partitions above the known ones that a probe reads.
@@ -29,13 +29,12 @@ const (
 
 // clusterState is the part of a Queue that is valid for only one cluster. A Queue can outlive a restore.
 type clusterState struct {
-	catalog        catalog.Catalog
-	tasks          taskTable
-	probeSemaphore *semaphore.Weighted
-	passedHeads    passedHeadTable
-	migratedTS     atomic.Uint64 // 0, or the snapshot from which GetCounts expects the marker of a finished migration.
-	// countExpiries maps a tenant to the time.Time until which storeCountInTxn assumes that its configured count is stored.
-	countExpiries sync.Map
+	catalog         catalog.Catalog
+	tasks           taskTable
+	probeSemaphore  *semaphore.Weighted
+	passedHeads     passedHeadTable
+	migratedTS      atomic.Uint64 // 0, or the snapshot from which GetCounts expects the marker of a finished migration.
+	nextDiscoveryAt atomic.Int64  // In Unix nanoseconds. See startDiscovery.
 }
 
 // getCluster takes a nil client for the unknown cluster of another implementation of Txn.
@@ -56,11 +55,18 @@ func (q *Queue) getCluster(client *primakv.Client) *clusterState {
 // loadCatalog reads the stored counts. Unless isMigrated, it also derives counts from the legacy counters, on all shards.
 func (q *Queue) loadCatalog(ctx context.Context, txn Txn) (isMigrated bool, err error) {
 	counts, startedAt, prefix := &q.getCluster(getClient(txn)).catalog, time.Now(), q.keys.PartitionCount("")
+	var generation *generationState // Nil for a caller's transaction, which may read its own write.
+	if getClient(txn) != nil {
+		generation = q.takeSnapshot(txn)
+	}
 	for pair, err := range scanPrefix(ctx, txn, prefix) {
 		if err != nil {
 			return false, err
 		}
-		counts.RaiseCount(string(pair.Key[len(prefix):]), layout.DecodePartitionCount(pair.Value))
+		tenant, count := string(pair.Key[len(prefix):]), layout.DecodePartitionCount(pair.Value)
+		if counts.RaiseCount(tenant, count); generation != nil {
+			generation.recordStoredCount(tenant, count)
+		}
 	}
 	stepCount, err := q.readFinishedStepCount(ctx, txn)
 	if isMigrated = stepCount >= claimStepCount; err == nil && !isMigrated {
@@ -86,6 +92,21 @@ func (q *Queue) startLoad(client *primakv.Client) *task {
 			return err
 		})
 	})
+}
+
+// takeSnapshot returns the generation of the reads of txn.
+func (q *Queue) takeSnapshot(txn Txn) *generationState {
+	txn.ID()
+	return q.getGeneration(pinGeneration(txn))
+}
+
+// startDiscovery stores the partition counts of producers of the first release, which may run after the migration.
+// It scans all shards, so it starts at most once per catalog.Lifetime, and only the maintenance calls it.
+func (q *Queue) startDiscovery(client *primakv.Client) {
+	cluster, now := q.getCluster(client), time.Now()
+	if dueAt := cluster.nextDiscoveryAt.Load(); now.UnixNano() >= dueAt && cluster.nextDiscoveryAt.CompareAndSwap(dueAt, now.Add(catalog.Lifetime).UnixNano()) {
+		cluster.tasks.start(taskKey{client, discoveryTask, ""}, func(ctx context.Context) error { return q.storeLegacyPartitionCounts(ctx, client) })
+	}
 }
 
 // refreshCatalog loads the catalog if that is due: in the background if txn has a client, and otherwise in txn.
@@ -162,14 +183,18 @@ func (q *Queue) probeTenant(ctx context.Context, client *primakv.Client, tenant 
 	return nil
 }
 
+// getStoredCount returns a lower bound of the stored count of tenant at the commit of txn.
+func (q *Queue) getStoredCount(txn Txn, tenant string) int {
+	if q.PartitionCount(tenant) == 1 {
+		return 1
+	}
+	return q.getGeneration(pinGeneration(txn)).getStoredCount(tenant)
+}
+
 // selectKnownPartition returns the configured partition of the job of entry, or a lower one if the stored count
 // is not known to cover that.
-func (q *Queue) selectKnownPartition(client *primakv.Client, entry Entry) int {
-	partition := layout.SelectPartition(entry.JobID, q.PartitionCount(entry.Tenant))
-	if partition == 0 {
-		return 0
-	}
-	return partition % q.getCluster(client).catalog.GetCount(entry.Tenant)
+func (q *Queue) selectKnownPartition(txn Txn, entry Entry) int {
+	return layout.SelectPartition(entry.JobID, q.PartitionCount(entry.Tenant)) % q.getStoredCount(txn, entry.Tenant)
 }
 
 // preparePartition returns the partition for the counters and the ready entry of a job whose entry moves as in moveEntry.
@@ -179,20 +204,18 @@ func (q *Queue) preparePartition(ctx context.Context, txn Txn, from, to Entry) (
 	tenant := entry.Tenant
 	partition := layout.SelectPartition(entry.JobID, q.PartitionCount(tenant))
 	switch {
-	case q.PartitionCount(tenant) == 1:
-		return 0, nil
+	case q.getStoredCount(txn, tenant) >= q.PartitionCount(tenant):
+		return partition, nil
 	case client == nil:
 		return partition, q.storeCountInTxn(ctx, txn, tenant)
 	}
-	if cluster := q.getCluster(client); cluster.catalog.GetCount(tenant) < q.PartitionCount(tenant) {
-		if q.startRefresh(client, tenant); to.State == Ready {
-			store := cluster.tasks.start(taskKey{client, storeCountTask, tenant}, func(ctx context.Context) error {
-				return q.storeCount(ctx, client, tenant, q.PartitionCount(tenant))
-			})
-			_ = store.wait(ctx, store.startedAt.Add(taskWaitTimeout)) // The catalog shows the result.
-		}
+	if q.startRefresh(client, tenant); to.State == Ready {
+		store := q.getCluster(client).tasks.start(taskKey{client, storeCountTask, tenant}, func(ctx context.Context) error {
+			return q.storeCount(ctx, client, tenant, q.PartitionCount(tenant))
+		})
+		_ = store.wait(ctx, store.startedAt.Add(taskWaitTimeout)) // getStoredCount shows the result.
 	}
-	if known := q.selectKnownPartition(client, entry); known == partition || from.State != 0 {
+	if known := q.selectKnownPartition(txn, entry); known == partition || from.State != 0 {
 		return known, nil
 	}
 	return partition, q.storeCountInTxn(ctx, txn, tenant)
@@ -200,11 +223,14 @@ func (q *Queue) preparePartition(ctx context.Context, txn Txn, from, to Entry) (
 
 // storeCount raises the stored count of tenant in a transaction of one shard, which holds no lock that could block a load.
 func (q *Queue) storeCount(ctx context.Context, client *primakv.Client, tenant string, count int) error {
+	var generation *generationState
 	err := client.Update(ctx, func(txn *primakv.Txn) error {
+		generation = q.takeSnapshot(txn)
 		_, err := q.raiseStoredCount(ctx, txn, tenant, count)
 		return err
 	})
 	if err == nil {
+		generation.recordStoredCount(tenant, count)
 		q.getCluster(client).catalog.RaiseCount(tenant, count)
 	}
 	return err
@@ -225,17 +251,13 @@ var latestCountWriterTS atomic.Uint64
 
 // storeCountInTxn ensures that the stored count of tenant covers the configured one once txn has committed.
 func (q *Queue) storeCountInTxn(ctx context.Context, txn Txn, tenant string) error {
-	expiries := &q.getCluster(getClient(txn)).countExpiries
-	if expiry, exists := expiries.Load(tenant); exists && time.Now().Before(expiry.(time.Time)) {
-		return nil
-	}
 	isWritten, err := q.raiseStoredCount(ctx, txn, tenant, q.PartitionCount(tenant))
 	if err != nil {
 		return err
 	}
 	startTS, latestTS := txn.ID().StartTS, latestCountWriterTS.Load()
 	if !isWritten && startTS > latestTS {
-		expiries.Store(tenant, time.Now().Add(catalog.Lifetime))
+		q.getGeneration(pinGeneration(txn)).recordStoredCount(tenant, q.PartitionCount(tenant))
 	}
 	for isWritten && startTS > latestTS && !latestCountWriterTS.CompareAndSwap(latestTS, startTS) {
 		latestTS = latestCountWriterTS.Load()

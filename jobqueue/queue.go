@@ -65,6 +65,7 @@ type Queue struct {
 	keys   layout.Keys
 
 	clusters          sync.Map // From a coordinator.ClusterTag to a *clusterState.
+	generations       sync.Map // From a generationID to a *generationState.
 	meanPayloadSizes  sync.Map // From a tenant to an int: that of the entries without a size in its last batch.
 	claimAttemptCount atomic.Int64
 }
@@ -89,7 +90,8 @@ func New(config Config) (*Queue, error) {
 // PartitionCount returns the number of partitions of the Ready index of tenant.
 func (q *Queue) PartitionCount(tenant string) int { return max(1, q.config.Partitions[tenant]) }
 
-// LocateEntry returns the partition of its index that holds entry.
+// LocateEntry returns the partition of its index that holds entry. For a Ready one, it assumes the partition count of q,
+// or a multiple of it, in the program that wrote entry.
 func (q *Queue) LocateEntry(entry Entry) int {
 	return layout.SelectPartition(entry.JobID, q.countIndexPartitions(entry.State, entry.Tenant))
 }

@@ -23,6 +23,7 @@ const (
 	storeCountTask
 	migrationTask
 	claimMigrationTask
+	discoveryTask
 )
 
 // taskKey includes the client, so that closing one client fails no call of another.

@@ -38,6 +38,8 @@ type Client struct {
 	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
 	closeOnce sync.Once
 
+	latestGeneration atomic.Uint64 // That of the latest attempt of Run. See Txn.PinGeneration.
+
 	// lifetime ends once the loops have stopped, so no callback can follow.
 	lifetime    context.Context
 	endLifetime context.CancelFunc

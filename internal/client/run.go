@@ -78,6 +78,7 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 		if t.txn.Discard(err); !hasBodySucceeded {
 			err = t.rollBackBody(ctx, err)
 		}
+		t.recordGeneration()
 		t.txn.RecycleWrites()
 	}()
 	if err = body(t); err != nil {

@@ -72,6 +72,9 @@ func (m *commit) start() {
 		return
 	}
 	m.chooseStartTS(func(err error) {
+		if err == nil {
+			err = m.txn.checkGeneration()
+		}
 		switch m.prepared.ID.StartTS = m.txn.startTS.Load(); {
 		case m.isStopped:
 		case err != nil:

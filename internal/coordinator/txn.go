@@ -58,6 +58,9 @@ type Txn struct {
 	isLazy       bool // See BeginLazily.
 	previousSize int  // The bytes that the previous attempt wrote.
 
+	pinnedGeneration   uint64 // See PinGeneration.
+	isGenerationPinned bool
+
 	// startTS is 0 until the loop sets it, which a read that its caller dropped can do at any time.
 	startTS atomic.Uint64
 	// earlyRead is the unconfirmed early read, or nil. The loop sets and clears it, also at any time.

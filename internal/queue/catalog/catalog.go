@@ -18,7 +18,7 @@ const (
 // Catalog is safe for concurrent use. The zero value has a count of 1 for every tenant, and a load is due.
 type Catalog struct {
 	mutex     sync.RWMutex
-	counts    map[string]int // Invariant: no count decreases, as no stored one does.
+	counts    map[string]int // Invariant: no count decreases. A stored one can, so these only tell where to read.
 	expiresAt time.Time
 	refreshAt time.Time
 	// generation ends when a count increases. It is nil without a subscriber.

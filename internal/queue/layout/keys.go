@@ -11,7 +11,7 @@
 //	} {f PARTITION} ID                        revocation list, on the shard of the job's Finished entry
 //	} {c PARTITION : TENANT} STATE            counter
 //	{c PARTITION : TENANT} STATE              legacy counter, of layout version 1
-//	} {c0: TENANT} e                          present once the migration has corrected the tenant's counters
+//	} {c0: TENANT} e                          rises with each correction of the tenant's counters, by a migration or a repair
 //	{p} TENANT                                highest partition count so far, if above 1
 //	v {p}                                     Marker
 //

@@ -196,15 +196,11 @@ func AppendEntryValue(buffer []byte, entry Entry, payloadSize int) []byte {
 // StoredEntry is an index entry with its key.
 type StoredEntry struct {
 	Entry
-	Key       []byte
-	Partition int
-	// IsVersion1 means that a duplicate Enqueue, which the first release accepted, may have replaced the job record since.
+	Key         []byte
+	Partition   int
 	IsVersion1  bool
 	PayloadSize int // 0 if the entry does not hold it.
 }
-
-// LegacySuffix follows the prefix of its partition in the key of a Ready entry that has no SEQUENCE.
-type LegacySuffix [minEntrySuffixSize]byte
 
 // DecodeEntry decodes a pair whose key starts with IndexPrefix(state).
 func (k Keys) DecodeEntry(state State, key, value []byte) (StoredEntry, bool) {

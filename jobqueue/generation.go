@@ -1,0 +1,68 @@
+package jobqueue
+
+import (
+	"sync"
+	"time"
+
+	"github.com/primakv/primakv/internal/coordinator"
+)
+
+// generationID identifies a period in which no commit is lost. A restore changes the cluster, and a recovery the generation.
+// The zero value is unknown.
+type generationID struct {
+	cluster    coordinator.ClusterTag
+	generation uint64
+}
+
+// pinGeneration returns the only generation in which txn can commit. That of another implementation of Txn is unknown
+// unless its ID is one that the cluster has issued.
+func pinGeneration(txn Txn) generationID {
+	if target := getClientTxn(txn); target != nil {
+		return generationID{target.GetClient().ClusterTag(), target.PinGeneration()}
+	}
+	if id, err := coordinator.ParseTxnID(txn.ID().String()); err == nil && id.Cluster != 0 && id.StartTS != 0 {
+		return generationID{id.Cluster, coordinator.GetGeneration(id.StartTS)}
+	}
+	return generationID{}
+}
+
+// generationState is what a Queue has learned in one generation.
+type generationState struct {
+	firstUsedAt time.Time
+
+	mutex        sync.RWMutex
+	storedCounts map[string]int // Lower bounds of the committed partition counts, by tenant.
+}
+
+// getGeneration returns a new state for each call with an unknown id.
+func (q *Queue) getGeneration(id generationID) *generationState {
+	stored, exists := q.generations.Load(id)
+	if !exists {
+		stored = &generationState{firstUsedAt: time.Now(), storedCounts: map[string]int{}}
+		if id != (generationID{}) {
+			stored, _ = q.generations.LoadOrStore(id, stored)
+		}
+	}
+	return stored.(*generationState)
+}
+
+func (s *generationState) getStoredCount(tenant string) int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return max(1, s.storedCounts[tenant])
+}
+
+func (s *generationState) recordStoredCount(tenant string, count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.storedCounts[tenant] = max(s.storedCounts[tenant], count)
+}
+
+// mayPrecedeRecovery reports whether a recovery may have separated entry from its record.
+func (q *Queue) mayPrecedeRecovery(txn Txn, entry Entry) bool {
+	if getClientTxn(txn) == nil { // It may be unable to read.
+		return false
+	}
+	id := pinGeneration(txn)
+	return id.generation > 0 && entry.Time.Before(q.getGeneration(id).firstUsedAt)
+}
