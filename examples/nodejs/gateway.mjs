@@ -16,10 +16,11 @@ export class OutcomeUnknownError extends Error {}
 
 /** An error response. retryToken is undefined unless a Commit was aborted. */
 export class GatewayError extends Error {
-  constructor(code, message, retryToken) {
+  constructor(code, message, retryToken, isDiskFull = false) {
     super(`${code}: ${message}`);
     this.code = code;
     this.retryToken = retryToken;
+    this.isDiskFull = isDiskFull;
   }
 }
 
@@ -85,7 +86,9 @@ export class Gateway {
           if (method === "Read" || method === "Scan") this.#readLatencyMs = performance.now() - startTime;
           return reply;
         }
-        if (reply.code !== "unavailable") throw new GatewayError(reply.code, reply.message, response.headers["primakv-retry-token"]);
+        if (reply.code !== "unavailable") {
+          throw new GatewayError(reply.code, reply.message, response.headers["primakv-retry-token"], "primakv-disk-full" in response.headers);
+        }
       }
       await this.#switchNode();
       await sleep(retryDelayMs);
@@ -127,12 +130,12 @@ export class Gateway {
     const expiry = performance.now() + nextTxnLifetimeMs;
     const commit = { ...request, nextPrimaryBytes: nextPrimary?.toString("base64") };
     let outcome;
-    while (!(outcome = await this.tryCall("Commit", commit))) await this.#decideTransaction(request.txn, deadlineMs);
+    while (!(outcome = await this.tryCall("Commit", commit))) await this.decideTransaction(request.txn, deadlineMs);
     this.#nextTxn = { txn: outcome.nextTxn, expiry };
   }
 
   /** Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again. */
-  async #decideTransaction(txn, deadlineMs) {
+  async decideTransaction(txn, deadlineMs = Infinity) {
     try {
       while (!(await this.tryCall("Abort", { txn }))) {
         // Abort is also unavailable while a lock remains on another shard, which does not affect the outcome.

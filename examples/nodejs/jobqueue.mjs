@@ -1,6 +1,7 @@
 // One tenant of a queue of the Go package jobqueue. internal/queue/layout specifies the layout.
 // Times are Unix nanoseconds as BigInt, and 0n means none. IDs, tenants and payloads are Buffers.
 import { randomBytes, randomInt } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Gateway, OutcomeUnknownError } from "./gateway.mjs";
 import { PassedEntries } from "./passed.mjs";
 import { PeriodicRead } from "./periodic.mjs";
@@ -20,6 +21,11 @@ const partitionRefreshMs = 10_000;
 const maxPartitionCount = 10_000;
 const extraWatchCount = 32; // The partitions above the known ones that a worker watches while the stored count is unreadable.
 const maxUnsizedPayloadSize = 4096;
+const maxValueSize = 1 << 20;
+const [leaseExpiryOffset, leaseTokenOffset, tokenSize] = [5, 13, 8];
+const revocationsHeaderSize = 1;
+const discoveredMarkers = [2, 2 ** 32 + 2]; // Layout version 2, once the migration has stored the partition counts.
+const repeatDelayMs = 500;
 
 /** The lease was revoked or has ended, or has expired during an outage. Only in an outage may the call have taken effect. */
 export class LeaseLostError extends Error {}
@@ -32,7 +38,10 @@ const encodeBase64 = (bytes) => bytes.toString("base64");
 const selectPartition = (id, partitionCount) => id.readUInt32BE(idSize - 4) % partitionCount;
 const buildPut = (key, value, condition) => ({ keyBytes: encodeBase64(key), putBytes: encodeBase64(value), ...condition });
 const buildDelete = (key, condition) => ({ keyBytes: encodeBase64(key), delete: true, ...condition });
-const canRunAt = (job, time) => (!job.deadline || time <= job.deadline) && (!job.maxAttempts || job.attempt < job.maxAttempts);
+const decodeValues = (read) => read.entries.map((entry) => Buffer.from(entry.valueBytes ?? "", "base64")); // An absent key is empty.
+const isOverdueAt = (job, time) => job.deadline > 0n && time > job.deadline;
+const canRunAt = (job, time) => !isOverdueAt(job, time) && (!job.maxAttempts || job.attempt < job.maxAttempts);
+const requeueOrExpire = (job, claimTime, now) => ({ ...job, ...(canRunAt(job, claimTime) ? { state: State.ready } : { state: State.dead, endedAt: now }) });
 
 function encodeUint32(value) {
   const bytes = Buffer.alloc(4);
@@ -76,7 +85,19 @@ function encodeLease({ job, expiry, token }) {
   return concatenateBytes([leaseVersion], encodeUint32(job.attempt + job.uncountedClaims), encodeTime(expiry), token, job.tenant);
 }
 
-/** Uses the tenant's stored partition count, and never raises it. */
+/** Keeps the fencing token, attempt + uncountedClaims. A record without space for the latter gets a further attempt. */
+function uncountAttempt(job) {
+  const uncounted = { ...job, attempt: job.attempt - 1, uncountedClaims: job.uncountedClaims + 1 };
+  return encodeJob(uncounted).length <= maxValueSize ? uncounted : { ...job, maxAttempts: job.maxAttempts && job.maxAttempts + 1 };
+}
+
+/** Throws error unless a new transaction may succeed: after a full disk, or an outcome that has expired. */
+async function pauseOrThrow(error) {
+  if (!error.isDiskFull && error.code !== "out_of_range") throw error;
+  await sleep(repeatDelayMs);
+}
+
+/** The known partition count only tells where to look for jobs. No write depends on it, since a restore or a recovery can lower the stored one. */
 export class Queue {
   #gateway;
   #backgroundGateway; // Its reads may wait for locks, which must not raise the probe timeout of #gateway.
@@ -85,7 +106,8 @@ export class Queue {
   #leaseDuration;
   #partitionCount = 1;
   #countRead = new PeriodicRead(() => this.#readPartitionCount(), partitionRefreshMs);
-  #discovery = new PeriodicRead(() => this.#backgroundGateway.runTransaction((txn) => this.#scanCounters(txn)), guessPauseMs);
+  #discovery = new PeriodicRead(() => this.#backgroundGateway.runTransaction((txn) => this.#scanCounters(txn)), partitionRefreshMs / 2);
+  #isMigrated = false; // The stored count includes the partitions of the first version.
   #guessTime = 0;
   #sequence = 0n;
   #unavailableKeys; // Those of the latest passed job, until their shards answer.
@@ -104,67 +126,80 @@ export class Queue {
     this.#leaseDuration = convertToNanoseconds(leaseMs);
   }
 
-  /** Stores a ready job with a random ID, and returns it. */
+  /** Stores a ready job with a random ID in partition 0, which every count covers, and returns it. */
   async enqueueJob(payload, { readyAt = 0n, deadline = 0n, maxAttempts = 0 } = {}) {
-    await this.#refreshPartitionCount();
     readyAt ||= readClock();
     const [id, tenant] = [randomBytes(idSize), Buffer.from(this.#tenant)];
     const job = { id, state: State.ready, attempt: 0, maxAttempts, readyAt, deadline, endedAt: 0n, tenant, payload };
     const record = buildPut(this.#encodeJobKey(id), encodeJob(job), { expectAbsent: true });
-    await this.#gateway.commitWrites([record, ...this.#buildInsertion(State.ready, readyAt, id, payload.length)]);
+    await this.#gateway.commitWrites([record, ...this.#buildInsertion(State.ready, readyAt, id, 0, payload.length)]);
     return job;
   }
 
-  /** Waits on a watch of all partitions until it has claimed a job, and returns the lease: { job, expiry, token }. */
+  /**
+   * Waits on a watch of all partitions until it has claimed a job, and returns a lease of which at least half remains:
+   * { job, expiry, token, partition }. The job's counters and its next ready entry use partition, that of the claimed entry.
+   * A claim that it commits but does not return is no attempt: it is undone in the background while the process runs.
+   */
   async waitAndClaim() {
-    await this.#discoverPartitions();
     await this.#refreshPartitionCount();
     const firstPartition = performance.now() >= this.#guessTime ? randomInt(this.#partitionCount) : await this.#waitForJob();
+    let duration = this.#leaseDuration;
     for (let partition = firstPartition; ; partition = await this.#waitForJob()) {
-      const lease = await this.#gateway.runTransaction((txn) => this.#claimJob(txn, partition));
+      let lease = await this.#gateway.runTransaction((txn) => this.#claimJob(txn, partition, duration));
+      while (lease && lease.expiry - readClock() < this.#leaseDuration / 2n) {
+        duration *= 2n; // Otherwise no lease would be returned while every commit is slow.
+        lease = await this.#renewOrRelease(lease, duration);
+      }
       if (lease) return lease;
     }
   }
 
   /** Sends a heartbeat and updates lease.expiry, or throws LeaseLostError. Await it before any other use of lease. */
-  async renewLease(lease) {
+  async renewLease(lease, duration = this.#leaseDuration) {
     const { id } = lease.job;
-    const expiry = readClock() + this.#leaseDuration;
+    const expiry = readClock() + duration;
     const leaseKey = this.#encodeLeaseKey(id);
     const mutations = [
       buildPut(leaseKey, encodeLease({ ...lease, expiry }), { expectedBytes: encodeBase64(encodeLease(lease)) }),
-      buildDelete(this.#encodeEntryKey(State.running, lease.expiry, id)),
-      this.#buildEntry(State.running, expiry, id),
+      buildDelete(this.#encodeEntryKey(State.running, lease.expiry, id, lease.partition)),
+      this.#buildEntry(State.running, expiry, id, lease.partition),
     ];
-    await this.#commitUnderLease(lease, State.running, mutations, leaseKey);
+    while (!(await this.#commitUnderLease(lease, State.running, mutations, leaseKey)));
     lease.expiry = expiry;
   }
 
   /** Makes the job finished, or throws LeaseLostError. */
   async completeJob(lease) {
-    await this.#endAttempt(lease, { ...lease.job, state: State.finished, endedAt: readClock() });
+    await this.#endAttempt(lease, (job) => ({ ...job, state: State.finished, endedAt: readClock() }));
   }
 
   /** Makes the job ready after delayMs, or dead if it cannot run then, or throws LeaseLostError. */
   async retryJob(lease, delayMs) {
     const now = readClock();
     const readyAt = now + convertToNanoseconds(delayMs);
-    const changes = canRunAt(lease.job, readyAt) ? { state: State.ready, readyAt } : { state: State.dead, endedAt: now };
-    await this.#endAttempt(lease, { ...lease.job, ...changes });
+    // A dead job gets readyAt too, which applies if the release of an earlier claim revives it.
+    await this.#endAttempt(lease, (job) => requeueOrExpire({ ...job, readyAt }, readyAt, now));
   }
 
   async #refreshPartitionCount() {
-    if (await this.#countRead.startIfDue()) await this.#checkOutage();
+    if (await this.#countRead.startIfDue()) {
+      await this.#discoverPartitions();
+      await this.#checkOutage();
+    }
     if (this.#passedEntries.pollRecovery()) this.#resumeKeys.clear();
   }
 
   /** Raises the partition count, and returns false if the stored one is locked or unavailable. */
   async #readPartitionCount() {
-    const keys = [`${this.#prefix}{p}${this.#tenant}`];
+    const keys = [`${this.#prefix}{p}${this.#tenant}`, `${this.#prefix}v{p}`];
     const gateway = this.#backgroundGateway;
     const read = await gateway.runTransaction((txn) => gateway.tryCall("Read", { txn, keys, format: "INTEGER" }));
-    this.#partitionCount = Math.max(this.#partitionCount, Number(read?.entries[0].integer ?? 1));
-    return Boolean(read);
+    if (!read) return false;
+    const [count, marker] = read.entries.map((entry) => Number(entry.integer ?? 0));
+    this.#partitionCount = Math.max(this.#partitionCount, count);
+    this.#isMigrated = discoveredMarkers.includes(marker);
+    return true;
   }
 
   /** Lets claims return to the entries that were reserved when a later one was passed, and after an outage to the passed ones. */
@@ -181,14 +216,14 @@ export class Queue {
   }
 
   /** Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states. */
-  #listShardKeys(id, ...states) {
-    const prefixes = [this.#formatCounterPrefix(id), ...states.map((state) => this.#formatIndexPrefix(state, id))];
+  #listShardKeys(id, partition, ...states) {
+    const prefixes = [this.#formatCounterPrefix(partition), ...states.map((state) => this.#formatIndexPrefix(state, id, partition))];
     return [this.#encodeJobKey(id), this.#encodeLeaseKey(id), ...prefixes.map((prefix) => Buffer.from(prefix))];
   }
 
-  /** Finds the partitions of the first version, which stored no count but left a counter in each. */
+  /** Finds the partitions of the first version, which stored no count but left a counter in each. A restore can add them at any time. */
   async #discoverPartitions() {
-    if (!this.#discovery.hasSucceeded) await this.#discovery.startIfDue();
+    if (!(this.#discovery.hasSucceeded && this.#isMigrated)) await this.#discovery.startIfDue();
   }
 
   /** Raises the partition count, and returns false if a shard is unavailable. */
@@ -212,7 +247,6 @@ export class Queue {
   /** Returns a partition that has a due entry. */
   async #waitForJob() {
     for (;;) {
-      await this.#discoverPartitions();
       await this.#refreshPartitionCount();
       // A Wait that includes an unavailable shard outlasts its timeout by seconds, which would delay the next poll.
       const probeTimeoutMs = this.#resumeKeys.size ? passedHeadPollMs + this.#gateway.getProbeTimeoutMs() : undefined;
@@ -248,7 +282,7 @@ export class Queue {
   }
 
   /** Returns undefined if no entry is due, or if the first one was invalid, has expired, or needs an unavailable shard. */
-  async #claimJob(initialTxn, partition) {
+  async #claimJob(initialTxn, partition, duration) {
     // The end of the current millisecond: the scan must include the entry for which a watch has fired.
     const entry = await this.#scanFirstEntry(initialTxn, partition, readClock() + 999_999n);
     if (!entry) return undefined;
@@ -256,25 +290,86 @@ export class Queue {
     const id = entry.key.subarray(-idSize);
     // A rerun has an initialTxn. Its Commit may have been aborted for an unavailable shard.
     const suspectsOutage = initialTxn || this.#unavailableKeys || !this.#discovery.hasSucceeded;
-    const keys = this.#listShardKeys(id, State.running, State.finished);
+    const keys = this.#listShardKeys(id, partition, State.running, State.finished);
     if (suspectsOutage && !(await this.#gateway.probeKeys(keys))) return this.#passEntry(partition, entry.key, keys);
     const read = await this.#gateway.tryCall("Read", { txn, keysBytes: [encodeBase64(this.#encodeJobKey(id))], format: "BYTES" });
     if (!read) return this.#passEntry(partition, entry.key, keys);
     // The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
-    const { lease, mutations } = this.#buildClaim(id, read.entries[0], entry.readyAt, readClock() + 999_999n);
+    const { lease, mutations } = this.#buildClaim(id, partition, read.entries[0], entry.readyAt, readClock() + 999_999n, duration);
     if (suspectsOutage && !lease) {
-      const deadKeys = this.#listShardKeys(id, State.dead);
+      const deadKeys = this.#listShardKeys(id, partition, State.dead);
       if (!(await this.#gateway.probeKeys(deadKeys))) return this.#passEntry(partition, entry.key, deadKeys);
     }
-    mutations.push(...this.#buildRemoval(State.ready, entry.key));
+    mutations.push(...this.#buildRemoval(State.ready, entry.key, partition));
     const commit = { txn, readTokens: [entry.readToken, read.readToken], mutations };
     try {
       await this.#gateway.commitTransaction(commit, this.#encodeLeaseKey(id), convertToMilliseconds(readClock() + this.#leaseDuration));
     } catch (error) {
-      if (!(error instanceof OutcomeUnknownError)) throw error;
-      return this.#passEntry(partition, entry.key, keys); // If the claim has committed, its lease has expired.
+      if (error instanceof OutcomeUnknownError) {
+        if (lease) this.#startRelease(lease, txn);
+        return this.#passEntry(partition, entry.key, keys);
+      }
+      if (error.code === "out_of_range" && lease) this.#startRelease(lease); // The claim may have committed.
+      return pauseOrThrow(error);
     }
     return lease;
+  }
+
+  /** Returns lease, or undefined if its job is overdue or the renewal has failed. */
+  async #renewOrRelease(lease, duration) {
+    try {
+      if (!isOverdueAt(lease.job, readClock())) {
+        await this.renewLease(lease, duration);
+        return lease;
+      }
+    } catch (error) {
+      if (!(error instanceof LeaseLostError)) throw error;
+    }
+    return this.#startRelease(lease);
+  }
+
+  /** Undoes the claim of lease in the background, through any outage. undecidedTxn is the claim's, if its outcome is unknown. */
+  #startRelease(lease, undecidedTxn) {
+    const releaseClaim = async (gateway) => {
+      if (undecidedTxn) await gateway.decideTransaction(undecidedTxn).catch(() => {}); // A transaction whose outcome has expired is decided too.
+      for (;;) {
+        try {
+          return await gateway.runTransaction((txn) => this.#commitRelease(gateway, txn, lease));
+        } catch (error) {
+          await pauseOrThrow(error);
+        }
+      }
+    };
+    releaseClaim(new Gateway(this.#gateway.endpoints)).catch(console.error);
+  }
+
+  /** Is idempotent, and ignores a claim that has not committed: it removes lease.token from the lease or from the revocation list. */
+  async #commitRelease(gateway, txn, { job: claimed, token, partition }) {
+    const [{ id }, now] = [claimed, readClock()];
+    const keys = [this.#encodeJobKey(id), this.#encodeLeaseKey(id), this.#encodeRevocationsKey(id)];
+    const [jobKey, leaseKey, revocationsKey] = keys;
+    const read = await gateway.callMethod("Read", { txn, keysBytes: keys.map(encodeBase64), format: "BYTES" });
+    const [record, storedLease, revocations] = decodeValues(read);
+    const stored = decodeJob(id, record);
+    if (!stored?.attempt || !stored.tenant.equals(claimed.tenant) || !stored.payload.equals(claimed.payload)) return;
+    const tokenOffset = revocations.indexOf(token);
+    let job = uncountAttempt(stored);
+    let mutations;
+    if (stored.state === State.running && token.equals(storedLease.subarray(leaseTokenOffset, leaseTokenOffset + tokenSize))) {
+      const storedExpiry = storedLease.readBigUInt64BE(leaseExpiryOffset); // A renewal may have committed.
+      job = requeueOrExpire(job, now, now);
+      mutations = [buildDelete(leaseKey), ...this.#buildMove(State.running, storedExpiry, job, partition)];
+    } else if (tokenOffset % tokenSize === revocationsHeaderSize) {
+      const remaining = concatenateBytes(revocations.subarray(0, tokenOffset), revocations.subarray(tokenOffset + tokenSize));
+      mutations = [remaining.length > revocationsHeaderSize ? buildPut(revocationsKey, remaining) : buildDelete(revocationsKey)];
+      if (stored.state === State.dead && !canRunAt(stored, now) && canRunAt(job, now) && canRunAt(job, job.readyAt)) {
+        job = { ...job, state: State.ready, endedAt: 0n };
+        mutations.push(...this.#buildMove(State.dead, stored.endedAt, job, partition));
+      }
+    } else {
+      return;
+    }
+    await gateway.commitTransaction({ txn: read.txn, readTokens: [read.readToken], mutations: [buildPut(jobKey, encodeJob(job)), ...mutations] });
   }
 
   /** Returns { txn, readToken, key, readyAt }, or undefined if no entry is due. */
@@ -295,34 +390,39 @@ export class Queue {
   }
 
   /** Returns the lease, if any, and the mutations that accompany the removal of the ready entry. */
-  #buildClaim(id, record, readyAt, now) {
+  #buildClaim(id, partition, record, readyAt, now, duration) {
     if (record.valueBytes === undefined) return { mutations: [] };
     const job = decodeJob(id, Buffer.from(record.valueBytes, "base64"));
-    if (!job) return { mutations: this.#buildInsertion(State.dead, now, id) };
+    if (!job) return { mutations: this.#buildInsertion(State.dead, now, id, partition) };
     if (job.state !== State.ready || job.tenant.toString() !== this.#tenant || job.readyAt !== readyAt) return { mutations: [] };
     const jobKey = this.#encodeJobKey(id);
     if (!canRunAt(job, now)) {
       const expired = { ...job, state: State.dead, endedAt: now };
-      return { mutations: [buildPut(jobKey, encodeJob(expired)), ...this.#buildInsertion(State.dead, now, id)] };
+      return { mutations: [buildPut(jobKey, encodeJob(expired)), ...this.#buildInsertion(State.dead, now, id, partition)] };
     }
     const running = { ...job, state: State.running, attempt: job.attempt + 1 };
-    const lease = { job: running, expiry: now + this.#leaseDuration, token: randomBytes(8) };
+    const lease = { job: running, expiry: now + duration, token: randomBytes(tokenSize), partition };
     const records = [buildPut(jobKey, encodeJob(running)), buildPut(this.#encodeLeaseKey(id), encodeLease(lease))];
-    return { lease, mutations: [...records, ...this.#buildInsertion(State.running, lease.expiry, id)] };
+    return { lease, mutations: [...records, ...this.#buildInsertion(State.running, lease.expiry, id, partition)] };
   }
 
-  async #endAttempt(lease, job) {
-    await this.#commitUnderLease(lease, job.state, [
-      buildPut(this.#encodeJobKey(job.id), encodeJob(job)),
-      buildDelete(this.#encodeLeaseKey(job.id), { expectedBytes: encodeBase64(encodeLease(lease)) }),
-      ...this.#buildRemoval(State.running, this.#encodeEntryKey(State.running, lease.expiry, job.id)),
-      ...this.#buildInsertion(job.state, job.state === State.ready ? job.readyAt : job.endedAt, job.id, job.payload.length),
-    ]);
+  /** Stores endJob(lease.job). The record has a condition too, since the release of an earlier claim changes it under any lease. */
+  async #endAttempt(lease, endJob) {
+    for (;;) {
+      const job = endJob(lease.job);
+      const mutations = [
+        buildPut(this.#encodeJobKey(job.id), encodeJob(job), { expectedBytes: encodeBase64(encodeJob(lease.job)) }),
+        buildDelete(this.#encodeLeaseKey(job.id), { expectedBytes: encodeBase64(encodeLease(lease)) }),
+        ...this.#buildMove(State.running, lease.expiry, job, lease.partition),
+      ];
+      if (await this.#commitUnderLease(lease, job.state, mutations)) return;
+    }
   }
 
+  /** Returns false if it has written nothing and the lease may still be held. It has then updated lease.job. */
   async #commitUnderLease(lease, nextState, mutations, nextPrimary) {
     const checkRerun = async () => {
-      const keys = this.#listShardKeys(lease.job.id, State.running, nextState);
+      const keys = this.#listShardKeys(lease.job.id, lease.partition, State.running, nextState);
       if (readClock() > lease.expiry && !(await this.#gateway.probeKeys(keys))) {
         this.#unavailableKeys = keys;
         throw new LeaseLostError("the lease has expired while a shard of its job is unavailable");
@@ -330,28 +430,57 @@ export class Queue {
     };
     try {
       await this.#gateway.commitWrites(mutations, nextPrimary, checkRerun, convertToMilliseconds(lease.expiry));
+      return true;
     } catch (error) {
       if (error instanceof OutcomeUnknownError) throw new LeaseLostError(`the lease has expired while ${error.message}`, { cause: error });
-      throw error.code === "failed_precondition" ? new LeaseLostError(error.message, { cause: error }) : error;
+      if (error.code !== "failed_precondition" && !error.isDiskFull) throw error; // A full disk can hide a failed condition.
+      const job = await this.#readLeasedJob(lease, checkRerun);
+      const isUnchanged = job && encodeJob(job).equals(encodeJob(lease.job));
+      if (isUnchanged && error.isDiskFull) await sleep(repeatDelayMs);
+      else if (!job || isUnchanged) throw new LeaseLostError(error.message, { cause: error });
+      lease.job = job;
+      return false;
     }
   }
 
-  #buildInsertion(state, time, id, payloadSize = 0) {
-    return [this.#buildEntry(state, time, id, payloadSize), this.#buildCounterAdd(state, id, 1)];
+  /** Returns the stored job, or undefined unless it is running under lease. */
+  async #readLeasedJob(lease, checkRerun) {
+    const request = { keysBytes: [this.#encodeJobKey(lease.job.id), this.#encodeLeaseKey(lease.job.id)].map(encodeBase64), format: "BYTES" };
+    let read;
+    while (!(read = await this.#gateway.runTransaction(() => this.#gateway.tryCall("Read", request)))) await checkRerun();
+    const [record, storedLease] = decodeValues(read);
+    const job = decodeJob(lease.job.id, record);
+    return job?.state === State.running && storedLease.equals(encodeLease(lease)) ? job : undefined;
   }
 
-  #buildRemoval(state, entryKey) {
-    return [buildDelete(entryKey), this.#buildCounterAdd(state, entryKey.subarray(-idSize), -1)];
+  /** Replaces the entry in the index of state, which is not ready, with that of job, which is not running. */
+  #buildMove(state, time, job, partition) {
+    return [
+      ...this.#buildRemoval(state, this.#encodeEntryKey(state, time, job.id, partition), partition),
+      ...this.#buildInsertion(job.state, job.state === State.ready ? job.readyAt : job.endedAt, job.id, partition, job.payload.length),
+    ];
   }
 
-  #buildEntry(state, time, id, payloadSize = 0) {
+  #buildInsertion(state, time, id, partition, payloadSize = 0) {
+    return [this.#buildEntry(state, time, id, partition, payloadSize), this.#buildCounterAdd(state, partition, 1)];
+  }
+
+  #buildRemoval(state, entryKey, partition) {
+    return [buildDelete(entryKey), this.#buildCounterAdd(state, partition, -1)];
+  }
+
+  #buildEntry(state, time, id, partition, payloadSize = 0) {
     const isSized = state === State.ready && payloadSize > maxUnsizedPayloadSize;
     const header = isSized ? concatenateBytes("{\x03", encodeUint32(payloadSize)) : "{\x02";
-    return buildPut(this.#encodeEntryKey(state, time, id), concatenateBytes(header, this.#tenant));
+    return buildPut(this.#encodeEntryKey(state, time, id, partition), concatenateBytes(header, this.#tenant));
   }
 
-  #buildCounterAdd(state, id, delta) {
-    return { key: this.#formatCounterPrefix(id) + stateLetters[state], add: delta };
+  #buildCounterAdd(state, partition, delta) {
+    return { key: this.#formatCounterPrefix(partition) + stateLetters[state], add: delta };
+  }
+
+  #encodeRevocationsKey(id) {
+    return concatenateBytes(`${this.#prefix}}{f${selectPartition(id, sharedPartitionCount)}}`, id);
   }
 
   #encodeJobKey(id) {
@@ -366,18 +495,18 @@ export class Queue {
     return `${this.#prefix}{r${partition}:${this.#tenant}}`;
   }
 
-  #formatCounterPrefix(id) {
-    return `${this.#prefix}}{c${selectPartition(id, this.#partitionCount)}:${this.#tenant}}`;
+  #formatCounterPrefix(partition) {
+    return `${this.#prefix}}{c${partition}:${this.#tenant}}`;
   }
 
-  #formatIndexPrefix(state, id) {
-    if (state === State.ready) return this.#formatReadyPrefix(selectPartition(id, this.#partitionCount));
+  #formatIndexPrefix(state, id, readyPartition) {
+    if (state === State.ready) return this.#formatReadyPrefix(readyPartition);
     return `${this.#prefix}{${stateLetters[state]}${selectPartition(id, sharedPartitionCount)}}`;
   }
 
-  #encodeEntryKey(state, time, id) {
+  #encodeEntryKey(state, time, id, readyPartition) {
     const sequence = state === State.ready ? encodeTime(this.#advanceSequence()) : [];
-    return concatenateBytes(this.#formatIndexPrefix(state, id), encodeTime(time), sequence, id);
+    return concatenateBytes(this.#formatIndexPrefix(state, id, readyPartition), encodeTime(time), sequence, id);
   }
 
   #advanceSequence() {

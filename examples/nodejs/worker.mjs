@@ -52,4 +52,3 @@ if (!runCommand || endpoints.length === 0) {
   process.exit(2);
 }
 await runCommand(new Queue(new Gateway(endpoints), prefix, tenant));
-process.exit(0); // A background read of a locked or unavailable partition count would keep the process running.

@@ -18,10 +18,11 @@ PROBE_LATENCY_FACTOR = 4
 class GatewayError(Exception):
     """An error response. retry_token is empty unless a Commit was aborted."""
 
-    def __init__(self, code, message, retry_token):
+    def __init__(self, code, message, retry_token, is_disk_full=False):
         super().__init__(f"{code}: {message}")
         self.code = code
         self.retry_token = retry_token
+        self.is_disk_full = is_disk_full
 
 
 class OutcomeUnknownError(Exception):
@@ -83,7 +84,8 @@ class Gateway:
                         self._read_latency = time.monotonic() - start_time
                     return reply
                 if reply["code"] != "unavailable":
-                    raise GatewayError(reply["code"], reply.get("message"), response.getheader("primakv-retry-token", ""))
+                    is_disk_full = response.getheader("primakv-disk-full") is not None
+                    raise GatewayError(reply["code"], reply.get("message"), response.getheader("primakv-retry-token", ""), is_disk_full)
                 is_unavailable = True
             self._switch_node()
             time.sleep(RETRY_DELAY_SECONDS)
@@ -127,10 +129,10 @@ class Gateway:
         self._next_txn_expiry = time.monotonic() + NEXT_TXN_LIFETIME_SECONDS
         request = {**request, "nextPrimaryBytes": encode_base64(next_primary)}
         while not (outcome := self.try_call("Commit", request)):
-            self._decide_transaction(request["txn"], deadline)
+            self.decide_transaction(request["txn"], deadline)
         self._next_txn = outcome["nextTxn"]
 
-    def _decide_transaction(self, txn, deadline):
+    def decide_transaction(self, txn, deadline=math.inf):
         """Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again."""
         try:
             while not self.try_call("Abort", {"txn": txn}):

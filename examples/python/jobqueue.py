@@ -4,6 +4,7 @@ Times are Unix nanoseconds, and 0 means none.
 """
 
 import base64
+import contextlib
 import os
 import random
 import re
@@ -29,6 +30,11 @@ PARTITION_REFRESH_SECONDS = 10
 MAX_PARTITION_COUNT = 10_000
 EXTRA_WATCH_COUNT = 32  # The partitions above the known ones that a worker watches while the stored count is unreadable.
 MAX_UNSIZED_PAYLOAD_SIZE = 4096
+MAX_VALUE_SIZE = 1 << 20
+LEASE_EXPIRY, LEASE_TOKEN = slice(5, 13), slice(13, 21)  # The fields of a stored lease.
+REVOCATIONS_HEADER, TOKEN_SIZE = b"\x01", 8
+DISCOVERED_MARKERS = (2, 1 << 32 | 2)  # Layout version 2, once the migration has stored the partition counts.
+REPEAT_DELAY_SECONDS = 0.5
 
 
 class LeaseLostError(Exception):
@@ -49,7 +55,15 @@ class Job:
     uncounted_claims: int = 0
 
     def can_run_at(self, claim_time):
-        return (not self.deadline or claim_time <= self.deadline) and (not self.max_attempts or self.attempt < self.max_attempts)
+        return not self.is_overdue_at(claim_time) and (not self.max_attempts or self.attempt < self.max_attempts)
+
+    def is_overdue_at(self, now):
+        return 0 < self.deadline < now
+
+    def uncount_attempt(self):
+        """Keeps the fencing token, attempt + uncounted_claims. A record without space for the latter gets a further attempt."""
+        uncounted = replace(self, attempt=self.attempt - 1, uncounted_claims=self.uncounted_claims + 1)
+        return uncounted if len(encode_job(uncounted)) <= MAX_VALUE_SIZE else replace(self, max_attempts=self.max_attempts and self.max_attempts + 1)
 
 
 @dataclass
@@ -57,6 +71,11 @@ class Lease:
     job: Job
     expiry: int
     token: bytes
+    partition: int  # That of the claimed entry. The job's counters and its next ready entry use it too.
+
+
+def requeue_or_expire(job, claim_time, now):
+    return replace(job, state=READY, ended_at=0) if job.can_run_at(claim_time) else replace(job, state=DEAD, ended_at=now)
 
 
 def encode_job(job):
@@ -83,6 +102,11 @@ def encode_lease(lease):
     return struct.pack(">BIQ", LEASE_VERSION, lease.job.attempt + lease.job.uncounted_claims, lease.expiry) + lease.token + lease.job.tenant
 
 
+def decode_values(read):
+    """Returns the values of a Read response, with b"" for an absent key."""
+    return [base64.b64decode(entry.get("valueBytes", "")) for entry in read["entries"]]
+
+
 def encode_time(nanoseconds):
     return nanoseconds.to_bytes(8, "big")
 
@@ -99,8 +123,18 @@ def build_delete(key, **condition):
     return {"keyBytes": encode_base64(key), "delete": True, **condition}
 
 
+def pause_or_raise(error):
+    """Raises error unless a new transaction may succeed: after a full disk, or an outcome that has expired."""
+    if not error.is_disk_full and error.code != "out_of_range":
+        raise error
+    time.sleep(REPEAT_DELAY_SECONDS)
+
+
 class Queue:
-    """Uses the tenant's stored partition count, and never raises it. Each thread needs its own."""
+    """Each thread needs its own.
+
+    The known partition count only tells where to look for jobs. No write depends on it, since a restore or a recovery can lower the stored one.
+    """
 
     def __init__(self, gateway, prefix, tenant, lease_seconds=30):
         if not tenant or set("{}") & set(prefix + tenant):
@@ -114,8 +148,9 @@ class Queue:
         count_gateway, discovery_gateway = Gateway(gateway.endpoints), Gateway(gateway.endpoints)
         self._count_read = PeriodicRead(lambda: self._read_partition_count(count_gateway), PARTITION_REFRESH_SECONDS)
         self._discovery = PeriodicRead(
-            lambda: discovery_gateway.run_transaction(lambda txn: self._scan_counters(discovery_gateway, txn)), GUESS_PAUSE_SECONDS
+            lambda: discovery_gateway.run_transaction(lambda txn: self._scan_counters(discovery_gateway, txn)), PARTITION_REFRESH_SECONDS / 2
         )
+        self._is_migrated = False  # The stored count includes the partitions of the first version.
         self._guess_time = time.monotonic()
         self._sequence = 0
         self._unavailable_keys = []  # Those of the latest passed job, until their shards answer.
@@ -123,59 +158,68 @@ class Queue:
         self._resume_keys = {}  # By partition: the successor of its last passed entry.
 
     def enqueue_job(self, payload, ready_at=0, deadline=0, max_attempts=0):
-        """Stores a ready job with a random ID, and returns it."""
-        self._refresh_partition_count()
+        """Stores a ready job with a random ID in partition 0, which every count covers, and returns it."""
         job = Job(os.urandom(ID_SIZE), READY, 0, max_attempts, ready_at or time.time_ns(), deadline, 0, self._tenant, payload)
         record = build_put(self._encode_job_key(job.id), encode_job(job), expectAbsent=True)
-        self._gateway.commit_writes([record, *self._build_insertion(READY, job.ready_at, job.id, len(payload))])
+        self._gateway.commit_writes([record, *self._build_insertion(READY, job.ready_at, job.id, 0, len(payload))])
         return job
 
     def wait_and_claim(self):
-        """Blocks on a watch of all partitions until it has claimed a job, and returns the lease."""
-        self._discover_partitions()
+        """Blocks on a watch of all partitions until it has claimed a job, and returns a lease of which at least half remains.
+
+        A claim that it commits but does not return is no attempt: it is undone in the background while the process runs.
+        """
         self._refresh_partition_count()
         partition = random.randrange(self._partition_count) if time.monotonic() >= self._guess_time else self._wait_for_job()
-        while not (lease := self._gateway.run_transaction(lambda txn: self._claim_job(txn, partition))):
+        duration = self._lease_duration
+        while True:
+            lease = self._gateway.run_transaction(lambda txn: self._claim_job(txn, partition, duration))
+            while lease and lease.expiry - time.time_ns() < self._lease_duration // 2:
+                duration *= 2  # Otherwise no lease would be returned while every commit is slow.
+                lease = self._renew_or_release(lease, duration)
+            if lease:
+                return lease
             partition = self._wait_for_job()
-        return lease
 
-    def renew_lease(self, lease):
+    def renew_lease(self, lease, duration=None):
         """Sends a heartbeat and updates lease.expiry, or raises LeaseLostError."""
-        job_id, renewed = lease.job.id, replace(lease, expiry=time.time_ns() + self._lease_duration)
+        job_id, renewed = lease.job.id, replace(lease, expiry=time.time_ns() + (duration or self._lease_duration))
         lease_key = self._encode_lease_key(job_id)
         mutations = [
             build_put(lease_key, encode_lease(renewed), expectedBytes=encode_base64(encode_lease(lease))),
-            build_delete(self._encode_entry_key(RUNNING, lease.expiry, job_id)),
-            self._build_entry(RUNNING, renewed.expiry, job_id),
+            build_delete(self._encode_entry_key(RUNNING, lease.expiry, job_id, lease.partition)),
+            self._build_entry(RUNNING, renewed.expiry, job_id, lease.partition),
         ]
-        self._commit_under_lease(lease, RUNNING, mutations, lease_key)
+        while not self._commit_under_lease(lease, RUNNING, mutations, lease_key):
+            pass
         lease.expiry = renewed.expiry
 
     def complete_job(self, lease):
         """Makes the job finished, or raises LeaseLostError."""
-        self._end_attempt(lease, replace(lease.job, state=FINISHED, ended_at=time.time_ns()))
+        self._end_attempt(lease, lambda job: replace(job, state=FINISHED, ended_at=time.time_ns()))
 
     def retry_job(self, lease, delay_seconds):
         """Makes the job ready after delay_seconds, or dead if it cannot run then, or raises LeaseLostError."""
         now = time.time_ns()
         ready_at = now + int(delay_seconds * 1e9)
-        if lease.job.can_run_at(ready_at):
-            self._end_attempt(lease, replace(lease.job, state=READY, ready_at=ready_at))
-        else:
-            self._end_attempt(lease, replace(lease.job, state=DEAD, ended_at=now))
+        # A dead job gets ready_at too, which applies if the release of an earlier claim revives it.
+        self._end_attempt(lease, lambda job: requeue_or_expire(replace(job, ready_at=ready_at), ready_at, now))
 
     def _refresh_partition_count(self):
         if self._count_read.start_if_due():
+            self._discover_partitions()
             self._check_outage()
         if self._passed_entries.poll_recovery():
             self._resume_keys = {}
 
     def _read_partition_count(self, gateway):
         """Raises the partition count, and returns False if the stored one is locked or unavailable."""
-        key = encode_base64(self._prefix + b"{p}" + self._tenant)
-        read = gateway.run_transaction(lambda txn: gateway.try_call("Read", {"txn": txn, "keysBytes": [key], "format": "INTEGER"}))
+        keys = [encode_base64(self._prefix + suffix) for suffix in (b"{p}" + self._tenant, b"v{p}")]
+        read = gateway.run_transaction(lambda txn: gateway.try_call("Read", {"txn": txn, "keysBytes": keys, "format": "INTEGER"}))
         if read:
-            self._raise_partition_count(int(read["entries"][0].get("integer", 1)))
+            count, marker = (int(entry.get("integer", 0)) for entry in read["entries"])
+            self._raise_partition_count(count)
+            self._is_migrated = marker in DISCOVERED_MARKERS
         return bool(read)
 
     def _raise_partition_count(self, count):
@@ -195,14 +239,14 @@ class Queue:
         self._resume_keys[partition] = entry_key + b"\0"
         self._unavailable_keys = unavailable_keys
 
-    def _list_shard_keys(self, job_id, *states):
+    def _list_shard_keys(self, job_id, partition, *states):
         """Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states."""
-        prefixes = [self._encode_index_prefix(state, job_id) for state in states]
-        return [self._encode_job_key(job_id), self._encode_lease_key(job_id), self._encode_counter_prefix(job_id), *prefixes]
+        prefixes = [self._encode_index_prefix(state, job_id, partition) for state in states]
+        return [self._encode_job_key(job_id), self._encode_lease_key(job_id), self._encode_counter_prefix(partition), *prefixes]
 
     def _discover_partitions(self):
-        """Finds the partitions of the first version, which stored no count but left a counter in each."""
-        if not self._discovery.has_succeeded:
+        """Finds the partitions of the first version, which stored no count but left a counter in each. A restore can add them at any time."""
+        if not (self._discovery.has_succeeded and self._is_migrated):
             self._discovery.start_if_due()
 
     def _scan_counters(self, gateway, txn):
@@ -224,7 +268,6 @@ class Queue:
     def _wait_for_job(self):
         """Returns a partition that has a due entry."""
         while True:
-            self._discover_partitions()
             self._refresh_partition_count()
             # A Wait that includes an unavailable shard outlasts its timeout by seconds, which would delay the next poll.
             poll_timeout = PASSED_HEAD_POLL_MS / 1000 + self._gateway.get_probe_timeout() if self._resume_keys else None
@@ -251,7 +294,7 @@ class Queue:
         start = self._resume_keys.get(partition, prefix)
         return {"startBytes": encode_base64(start), "endBytes": encode_base64(max(prefix + encode_time(now + 1), start + b"\0"))}
 
-    def _claim_job(self, txn, partition):
+    def _claim_job(self, txn, partition, duration):
         """Returns None if no entry is due, or if the first one was invalid, has expired, or needs an unavailable shard."""
         scan, entry_key, ready_at = self._scan_first_entry(txn, partition, time.time_ns())
         if not entry_key:
@@ -259,24 +302,81 @@ class Queue:
         job_id = entry_key[-ID_SIZE:]
         # A rerun has a txn. Its Commit may have been aborted for an unavailable shard.
         suspects_outage = txn or self._unavailable_keys or not self._discovery.has_succeeded
-        keys = self._list_shard_keys(job_id, RUNNING, FINISHED)
+        keys = self._list_shard_keys(job_id, partition, RUNNING, FINISHED)
         request = {"txn": scan["txn"], "keysBytes": [encode_base64(self._encode_job_key(job_id))], "format": "BYTES"}
         if (suspects_outage and not self._gateway.probe_keys(keys)) or not (read := self._gateway.try_call("Read", request)):
             self._pass_entry(partition, entry_key, keys)
             return None
         # The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
-        lease, mutations = self._build_claim(job_id, read["entries"][0], ready_at, time.time_ns())
-        if suspects_outage and not lease and not self._gateway.probe_keys(keys := self._list_shard_keys(job_id, DEAD)):
+        lease, mutations = self._build_claim(job_id, partition, read["entries"][0], ready_at, time.time_ns(), duration)
+        if suspects_outage and not lease and not self._gateway.probe_keys(keys := self._list_shard_keys(job_id, partition, DEAD)):
             self._pass_entry(partition, entry_key, keys)
             return None
-        mutations += self._build_removal(READY, entry_key)
+        mutations += self._build_removal(READY, entry_key, partition)
         commit = {"txn": scan["txn"], "readTokens": [scan["readToken"], read["readToken"]], "mutations": mutations}
         try:
             self._gateway.commit_transaction(commit, self._encode_lease_key(job_id), time.time_ns() + self._lease_duration)
-        except OutcomeUnknownError:  # If the claim has committed, its lease has expired.
+        except OutcomeUnknownError:
             self._pass_entry(partition, entry_key, keys)
+            if lease:
+                self._start_release(lease, scan["txn"])
+            return None
+        except GatewayError as error:
+            if error.code == "out_of_range" and lease:  # The claim may have committed.
+                self._start_release(lease)
+            pause_or_raise(error)
             return None
         return lease
+
+    def _renew_or_release(self, lease, duration):
+        """Returns lease, or None if its job is overdue or the renewal has failed."""
+        with contextlib.suppress(LeaseLostError):
+            if not lease.job.is_overdue_at(time.time_ns()):
+                self.renew_lease(lease, duration)
+                return lease
+        self._start_release(lease)
+        return None
+
+    def _start_release(self, lease, undecided_txn=""):
+        """Undoes the claim of lease on a thread, through any outage. undecided_txn is the claim's, if its outcome is unknown."""
+
+        def release_claim():
+            gateway = Gateway(self._gateway.endpoints)
+            if undecided_txn:
+                with contextlib.suppress(GatewayError):  # A transaction whose outcome has expired is decided too.
+                    gateway.decide_transaction(undecided_txn)
+            while True:
+                try:
+                    return gateway.run_transaction(lambda txn: self._commit_release(gateway, txn, lease))
+                except GatewayError as error:
+                    pause_or_raise(error)
+
+        threading.Thread(target=release_claim, daemon=True).start()
+
+    def _commit_release(self, gateway, txn, lease):
+        """Is idempotent, and ignores a claim that has not committed: it removes lease.token from the lease or from the revocation list."""
+        job_id, partition, now = lease.job.id, lease.partition, time.time_ns()
+        keys = job_key, lease_key, revocations_key = self._encode_job_key(job_id), self._encode_lease_key(job_id), self._encode_revocations_key(job_id)
+        read = gateway.call_method("Read", {"txn": txn, "keysBytes": [encode_base64(key) for key in keys], "format": "BYTES"})
+        record, stored_lease, revocations = decode_values(read)
+        stored = decode_job(job_id, record)
+        if not stored or not stored.attempt or (stored.tenant, stored.payload) != (lease.job.tenant, lease.job.payload):
+            return
+        job = stored.uncount_attempt()
+        tokens = [revocations[offset : offset + TOKEN_SIZE] for offset in range(len(REVOCATIONS_HEADER), len(revocations), TOKEN_SIZE)]
+        if stored.state == RUNNING and stored_lease[LEASE_TOKEN] == lease.token:
+            stored_expiry = int.from_bytes(stored_lease[LEASE_EXPIRY], "big")  # A renewal may have committed.
+            job = requeue_or_expire(job, now, now)
+            mutations = [build_delete(lease_key), *self._build_move(RUNNING, stored_expiry, job, partition)]
+        elif lease.token in tokens:
+            tokens.remove(lease.token)
+            mutations = [build_put(revocations_key, REVOCATIONS_HEADER + b"".join(tokens)) if tokens else build_delete(revocations_key)]
+            if stored.state == DEAD and not stored.can_run_at(now) and job.can_run_at(max(now, job.ready_at)):
+                job = replace(job, state=READY, ended_at=0)
+                mutations += self._build_move(DEAD, stored.ended_at, job, partition)
+        else:
+            return
+        gateway.commit_transaction({"txn": read["txn"], "readTokens": [read["readToken"]], "mutations": [build_put(job_key, encode_job(job)), *mutations]})
 
     def _scan_first_entry(self, txn, partition, now):
         """Returns the Scan response, with the key and READY_AT of its entry or else None for both."""
@@ -294,67 +394,98 @@ class Queue:
             self._guess_time = time.monotonic() + GUESS_PAUSE_SECONDS
         return scan, None, None
 
-    def _build_claim(self, job_id, record, ready_at, now):
+    def _build_claim(self, job_id, partition, record, ready_at, now, duration):
         """Returns the lease or None, and the mutations that accompany the removal of the ready entry."""
         if "valueBytes" not in record:
             return None, []
         job = decode_job(job_id, base64.b64decode(record["valueBytes"]))
         if not job:
-            return None, self._build_insertion(DEAD, now, job_id)
+            return None, self._build_insertion(DEAD, now, job_id, partition)
         if (job.state, job.tenant, job.ready_at) != (READY, self._tenant, ready_at):
             return None, []
         job_key = self._encode_job_key(job_id)
         if not job.can_run_at(now):
             expired = replace(job, state=DEAD, ended_at=now)
-            return None, [build_put(job_key, encode_job(expired)), *self._build_insertion(DEAD, now, job_id)]
-        lease = Lease(replace(job, state=RUNNING, attempt=job.attempt + 1), now + self._lease_duration, os.urandom(8))
+            return None, [build_put(job_key, encode_job(expired)), *self._build_insertion(DEAD, now, job_id, partition)]
+        lease = Lease(replace(job, state=RUNNING, attempt=job.attempt + 1), now + duration, os.urandom(TOKEN_SIZE), partition)
         return lease, [
             build_put(job_key, encode_job(lease.job)),
             build_put(self._encode_lease_key(job_id), encode_lease(lease)),
-            *self._build_insertion(RUNNING, lease.expiry, job_id),
+            *self._build_insertion(RUNNING, lease.expiry, job_id, partition),
         ]
 
-    def _end_attempt(self, lease, job):
-        mutations = [
-            build_put(self._encode_job_key(job.id), encode_job(job)),
-            build_delete(self._encode_lease_key(job.id), expectedBytes=encode_base64(encode_lease(lease))),
-            *self._build_removal(RUNNING, self._encode_entry_key(RUNNING, lease.expiry, job.id)),
-            *self._build_insertion(job.state, job.ready_at if job.state == READY else job.ended_at, job.id, len(job.payload)),
-        ]
-        self._commit_under_lease(lease, job.state, mutations)
+    def _end_attempt(self, lease, end_job):
+        """Stores end_job(lease.job). The record has a condition too, since the release of an earlier claim changes it under any lease."""
+        while True:
+            job = end_job(lease.job)
+            mutations = [
+                build_put(self._encode_job_key(job.id), encode_job(job), expectedBytes=encode_base64(encode_job(lease.job))),
+                build_delete(self._encode_lease_key(job.id), expectedBytes=encode_base64(encode_lease(lease))),
+                *self._build_move(RUNNING, lease.expiry, job, lease.partition),
+            ]
+            if self._commit_under_lease(lease, job.state, mutations):
+                return
 
     def _commit_under_lease(self, lease, next_state, mutations, next_primary=b""):
+        """Returns False if it has written nothing and the lease may still be held. It has then updated lease.job."""
+
         def check_rerun():
-            keys = self._list_shard_keys(lease.job.id, RUNNING, next_state)
+            keys = self._list_shard_keys(lease.job.id, lease.partition, RUNNING, next_state)
             if time.time_ns() > lease.expiry and not self._gateway.probe_keys(keys):
                 self._unavailable_keys = keys
                 raise LeaseLostError("the lease has expired while a shard of its job is unavailable")
 
         try:
             self._gateway.commit_writes(mutations, next_primary, check_rerun, lease.expiry)
+            return True
         except OutcomeUnknownError as error:
             raise LeaseLostError(f"the lease has expired while {error}") from error
         except GatewayError as error:
-            if error.code == "failed_precondition":
+            if error.code != "failed_precondition" and not error.is_disk_full:  # A full disk can hide a failed condition.
+                raise
+            job = self._read_leased_job(lease, check_rerun)
+            if job and job == lease.job and error.is_disk_full:
+                time.sleep(REPEAT_DELAY_SECONDS)
+            elif not job or job == lease.job:
                 raise LeaseLostError(str(error)) from error
-            raise
+            lease.job = job
+            return False
 
-    def _build_insertion(self, state, entry_time, job_id, payload_size=0):
-        return [self._build_entry(state, entry_time, job_id, payload_size), self._build_counter_add(state, job_id, 1)]
+    def _read_leased_job(self, lease, check_rerun):
+        """Returns the stored job, or None unless it is running under lease."""
+        keys = [encode_base64(key) for key in (self._encode_job_key(lease.job.id), self._encode_lease_key(lease.job.id))]
+        while not (read := self._gateway.run_transaction(lambda _: self._gateway.try_call("Read", {"keysBytes": keys, "format": "BYTES"}))):
+            check_rerun()
+        record, stored_lease = decode_values(read)
+        job = decode_job(lease.job.id, record)
+        return job if job and job.state == RUNNING and stored_lease == encode_lease(lease) else None
 
-    def _build_removal(self, state, entry_key):
-        return [build_delete(entry_key), self._build_counter_add(state, entry_key[-ID_SIZE:], -1)]
+    def _build_move(self, state, entry_time, job, partition):
+        """Replaces the entry in the index of state, which is not READY, with that of job, which is not running."""
+        return [
+            *self._build_removal(state, self._encode_entry_key(state, entry_time, job.id, partition), partition),
+            *self._build_insertion(job.state, job.ready_at if job.state == READY else job.ended_at, job.id, partition, len(job.payload)),
+        ]
 
-    def _build_entry(self, state, entry_time, job_id, payload_size=0):
+    def _build_insertion(self, state, entry_time, job_id, partition, payload_size=0):
+        return [self._build_entry(state, entry_time, job_id, partition, payload_size), self._build_counter_add(state, partition, 1)]
+
+    def _build_removal(self, state, entry_key, partition):
+        return [build_delete(entry_key), self._build_counter_add(state, partition, -1)]
+
+    def _build_entry(self, state, entry_time, job_id, partition, payload_size=0):
         is_sized = state == READY and payload_size > MAX_UNSIZED_PAYLOAD_SIZE
         header = b"{\x03" + payload_size.to_bytes(4, "big") if is_sized else b"{\x02"
-        return build_put(self._encode_entry_key(state, entry_time, job_id), header + self._tenant)
+        return build_put(self._encode_entry_key(state, entry_time, job_id, partition), header + self._tenant)
 
-    def _build_counter_add(self, state, job_id, delta):
-        return {"keyBytes": encode_base64(self._encode_counter_prefix(job_id) + STATE_LETTERS[state]), "add": delta}
+    def _build_counter_add(self, state, partition, delta):
+        return {"keyBytes": encode_base64(self._encode_counter_prefix(partition) + STATE_LETTERS[state]), "add": delta}
 
-    def _encode_counter_prefix(self, job_id):
-        return b"%b}{c%d:%b}" % (self._prefix, select_partition(job_id, self._partition_count), self._tenant)
+    def _encode_counter_prefix(self, partition):
+        return b"%b}{c%d:%b}" % (self._prefix, partition, self._tenant)
+
+    def _encode_revocations_key(self, job_id):
+        return b"%b}{f%d}%b" % (self._prefix, select_partition(job_id, SHARED_PARTITION_COUNT), job_id)
 
     def _encode_job_key(self, job_id):
         return self._prefix + b"j" + job_id
@@ -365,14 +496,14 @@ class Queue:
     def _encode_ready_prefix(self, partition):
         return b"%b{r%d:%b}" % (self._prefix, partition, self._tenant)
 
-    def _encode_index_prefix(self, state, job_id):
+    def _encode_index_prefix(self, state, job_id, ready_partition):
         if state == READY:
-            return self._encode_ready_prefix(select_partition(job_id, self._partition_count))
+            return self._encode_ready_prefix(ready_partition)
         return b"%b{%b%d}" % (self._prefix, STATE_LETTERS[state], select_partition(job_id, SHARED_PARTITION_COUNT))
 
-    def _encode_entry_key(self, state, entry_time, job_id):
+    def _encode_entry_key(self, state, entry_time, job_id, ready_partition):
         sequence = encode_time(self._advance_sequence()) if state == READY else b""
-        return self._encode_index_prefix(state, job_id) + encode_time(entry_time) + sequence + job_id
+        return self._encode_index_prefix(state, job_id, ready_partition) + encode_time(entry_time) + sequence + job_id
 
     def _advance_sequence(self):
         self._sequence = max(self._sequence + 1, time.time_ns())

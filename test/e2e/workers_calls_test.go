@@ -64,7 +64,7 @@ func isPartitionCountRead(t *testing.T, call gatewayCall) bool {
 		return false
 	}
 	request := decodeMessage(t, call.request, &gateway.ReadRequest{})
-	return strings.Join(request.Keys, "")+string(bytes.Join(request.KeysBytes, nil)) == queuePrefix+"{p}"+queueTenant
+	return strings.Join(request.Keys, "")+string(bytes.Join(request.KeysBytes, nil)) == queuePrefix+"{p}"+queueTenant+queuePrefix+"v{p}"
 }
 
 // classifyCommit names an operation by its mutation of the lease.
