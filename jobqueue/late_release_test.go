@@ -213,3 +213,11 @@ func TestPauseDoesNotLengthenTheNextLease(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, time.Until(claimed[0].Lease.Expiry), 2*leaseDuration)
 }
+
+func TestWaitAndClaimRepeatsAfterAFullDisk(t *testing.T) {
+	f := enqueueSingleAttemptJobs(t, primakvtest.StartCluster(t), 1)
+	f.client = &failingClient{f.direct, primakv.ErrDiskFull}
+	claimed, err := f.commitClaim(t.Context(), testTenant, 0, 1)
+	require.NoError(t, err)
+	require.Empty(t, claimed)
+}

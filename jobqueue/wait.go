@@ -109,6 +109,9 @@ func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, l
 		return nil, nil
 	case errors.Is(err, primakv.ErrTxnTooOld) && ctx.Err() == nil: // The outcome has expired.
 		return nil, nil
+	case errors.Is(err, primakv.ErrDiskFull): // A claim that rewrites a deleted job gets this instead of its conflict.
+		time.Sleep(repeatDelay)
+		return nil, nil
 	default:
 		return nil, err
 	}
