@@ -12,6 +12,8 @@ loop ends. The documented loop runs a batch concurrently, each job with its `Exp
 **Cost.** One more transaction after a slow commit. The jobs of a renewal that fails for 10 s wait for `RequeueStalled`, and have used an attempt.
 
 **Not changed.** `Claim` takes the time and the transaction from its caller, and so cannot act after the commit. Its `Expiry` is true, and the manual now says to check it.
+No fix exists in `Claim`. The expiry is one of the transaction's writes, so it is fixed before the commit starts, and the commit and its response can take any time.
+Refusing a late commit would still leave the response. Only a second transaction can extend the lease, and `WaitAndClaim` is that combination. `TestLeaseOfClaimOutlastsItsCommit` is the expected failure.
 
 **Tests.** `TestWaitAndClaimRenewsALeaseThatItsCommitHasUsedUp` failed with `"-493.286096ms" is not greater than or equal to "500ms"`.
 `TestRenewalOmitsARevokedLease` and `TestWaitAndClaimEndsWithALeaseDurationBelowItsCommitLatency` were written with the fix.

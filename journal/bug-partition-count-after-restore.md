@@ -6,6 +6,6 @@
 
 **Cause.** The cache of committed counts named no cluster, so the count was not stored again.
 
-**Fix.** It is kept per cluster. A `jobqueue.Txn` that does not wrap the Go client does not reveal its cluster, so its entries expire after 9 s.
+**Fix.** It is kept per cluster. A `jobqueue.Txn` that does not wrap the Go client does not reveal its cluster, so its entries expired after 9 s. [A later fix](bug-partition-count-after-recovery.md) takes the cluster from its ID.
 
 **Test.** `TestQueueStoresItsPartitionCountInEachCluster`.

@@ -65,6 +65,8 @@ The verification calls `GetCounts` for 30,000 tenants, which now reads 5 more ke
 
 ## Limits
 
+The recount has since been replaced by [the repair](queue-repair.md), and [the maintenance finds](bug-first-version-producer-after-migration.md) the partitions of the first item.
+
 - A program that writes the first release's layout after the migration, into a partition above the stored count, is not found. The layout is private for that reason.
 - A `Queue` whose queue has never held a job scans all shards three times per 9 s, and per `GetCounts`.
 - This code has about 1,230 lines instead of 1,850, and the aim was half. 350 of them pass jobs in an outage, and each of their rules has a fault test. Pinging all shards after any failure would

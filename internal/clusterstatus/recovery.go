@@ -74,7 +74,7 @@ func SetLosses(status *wire.ClusterStatus, losses []*wire.LossReport) {
 	for index, loss := range losses {
 		status.Problems = slices.Insert(status.Problems, index, &wire.Problem{
 			Description: DescribeLoss(loss),
-			Action:      "repair the application's data from `losses` in `primakv status --json`, and run `primakv recover --acknowledge`",
+			Action:      "repair the application's data from `losses` in `primakv status --json`, call `Repair` for each job queue, and run `primakv recover --acknowledge`",
 		})
 	}
 }

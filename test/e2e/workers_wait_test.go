@@ -53,7 +53,7 @@ func TestExampleWorkersRepeatWaitWithTheCurrentTime(t *testing.T) {
 					writer.WriteHeader(http.StatusServiceUnavailable)
 				}
 				_, _ = io.WriteString(writer, map[string]string{
-					"Read": `{"entries": [{}]}`, "Scan": `{"entries": []}`, "Wait": `{"code": "unavailable"}`,
+					"Read": `{"entries": [{}, {}]}`, "Scan": `{"entries": []}`, "Wait": `{"code": "unavailable"}`,
 				}[path.Base(request.URL.Path)])
 			}))
 			t.Cleanup(node.Close)
@@ -104,9 +104,9 @@ func TestExampleWorkersRefreshThePartitionCountBetweenUnavailableWaits(t *testin
 				case path.Base(request.URL.Path) == "Scan":
 					_, _ = io.WriteString(writer, `{"entries": []}`)
 				case watchCount.Load() == 0:
-					_, _ = io.WriteString(writer, `{"entries": [{}]}`)
+					_, _ = io.WriteString(writer, `{"entries": [{}, {}]}`)
 				default:
-					_, _ = fmt.Fprintf(writer, `{"entries": [{"integer": "%d"}]}`, raisedCount)
+					_, _ = fmt.Fprintf(writer, `{"entries": [{"integer": "%d"}, {}]}`, raisedCount)
 				}
 			}))
 			t.Cleanup(node.Close)
