@@ -1,0 +1,16 @@
+# The maintenance deleted jobs that were enqueued after a recovery
+
+**Found by** an independent tester (a model) of earlier reports.
+
+**How it showed.** A recovery lost 19 records but kept most of their `Finished` entries. The application enqueued those IDs again, and `DeleteOldest` deleted 13 of the new jobs unrun.
+
+**Cause.** A `Finished` or `Dead` entry was trusted without its record. `DeleteIf` did the same, and `Complete` trusted a lease likewise, so it could finish a new job that had not run.
+
+**Fix.** `DeleteOldest` checks the record. `Complete` and `Retry` return `ErrLeaseLost` unless the record is `Running`.
+`DeleteIf` promises no read, so it checks only an entry that may precede a recovery: one that is older than its `Queue`'s first use of a generation above 0.
+
+**Tests.** `TestQueueAfterALoss` and `TestQueueAssumesNothingAcrossARecovery` failed before.
+
+**Cost.** `DeleteOldest` takes one more round trip and reads the payloads, so its batch ends after 4 MiB of them.
+
+**Limit.** Until `Repair` has run, `DeleteIf` still trusts a stale entry through a `Txn` of another implementation, which may be unable to read, and in a cluster restored from a backup of the damaged queue.

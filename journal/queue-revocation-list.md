@@ -1,0 +1,31 @@
+# A revocation list beside each stalled job
+
+## Problem
+
+The release of an [unreturned claim](queue-unreturned-claims.md) can come any time after its lease was revoked. It must know that the record under the ID is still the job that it claimed.
+Workers of the previous release run beside new ones, and make a job `Dead` if its record has an unknown version.
+
+## Options
+
+Only the chosen one was built.
+
+| option | why not |
+| --- | --- |
+| An incarnation number in the record. | A new record version, which earlier workers kill. No cluster version shows when the last gateway program is upgraded. |
+| That number in `EndedAt` or `ReadyAt`. | A dead job needs both, and earlier workers overwrite them. |
+| That number in a key that `Enqueue` writes. | One more shard in each enqueue and each claim. |
+| A tombstone for each deleted job. | A crashed worker never releases, so nothing could remove it. |
+| **`RequeueStalled` lists the tokens that it revokes.** | Chosen. The list is deleted with the job, and earlier versions ignore its key. |
+
+A release acts only if its token is in the lease or in the list, and removes it. So it is idempotent, and may follow a claim whose outcome is unknown.
+
+## Cost
+
+- `RequeueStalled` reads and writes one more key, in one more round trip. That key is on the shard of the job's `Finished` entry, which a revocation, and the deletion of a dead job, now need too.
+- Each deletion deletes one more key, which is usually absent. For a finished job it needs no further shard.
+- The list holds the latest 64 tokens. An older claim stays counted.
+
+## Beside the previous release
+
+- Its `RequeueStalled` writes no list. A Go release still recognizes a job that this has made `Dead`, by its unchanged `ReadyAt`. If the job had attempts left, the claim stays counted. So the changelog says to upgrade the maintenance first.
+- Its deletions leave the list of a job that has stalled, about 40 bytes. It goes with the next deletion of that ID.
