@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -150,7 +151,7 @@ func TestExampleWorkersReleaseAClaimOfUnknownOutcome(t *testing.T) {
 			} else if call.method == "Wait" { // The worker has left the claim.
 				isUnavailable.Store(false)
 			}
-			if isUnavailable.Load() && strings.Contains("Commit Abort GetOutcome", call.method) {
+			if isUnavailable.Load() && slices.Contains([]string{"Commit", "Abort", "GetOutcome"}, call.method) {
 				call.respondWithError("unavailable")
 			} else {
 				call.forward(call.writer)
