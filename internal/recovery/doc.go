@@ -16,7 +16,7 @@
 //  3. Freshness (election.go). A response counts only for the run that requested it. A vote that its sender may
 //     forget counts only if the sender has been in one run throughout the election.
 //  4. Empty voter (election.go). An empty voter counts only if the group's desired nodes know of no committed entry
-//     that the candidate lacks, such as the removal of that voter.
+//     that the candidate lacks, such as the removal of that voter. A trusted candidate that is one of two voters lacks none.
 //  5. Fence (node_fence.go). Before a recovering or empty replica affects the group, a quorum raises the fence of its
 //     node to a log position that did not exist when that replica started. That ends the trust in a process
 //     that still runs on the node's former host, which the model does not cover.

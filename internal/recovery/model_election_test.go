@@ -14,10 +14,14 @@ func (m *modelSearch) startCampaigns(s *modelState, id int) {
 	for applied := range m.getFinalConfiguration() + 1 {
 		if s.mayCampaign(r, applied) {
 			for term := r.term + 1; term <= min(highestTerm+1, maxModelTerm); term++ {
-				m.startCampaign(s, id, modelCampaign{term: term, last: r.last, applied: applied})
+				m.startCampaign(s, id, modelCampaign{term: term, last: r.last, applied: applied, needsNoLogCheck: m.isInEveryQuorum(r, applied)})
 			}
 		}
 	}
+}
+
+func (m *modelSearch) isInEveryQuorum(r *modelReplica, applied uint8) bool {
+	return len(m.configurations[applied]) == 2 && (!r.isRecovering || m.mutant == restartedVoterOfTwoNeedsNoLogCheck)
 }
 
 // mayCampaign reports whether r is a voter of the configuration applied, and may have applied it last.
@@ -60,7 +64,7 @@ func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign mo
 	switch {
 	case voter.isEmpty && m.mutant == emptyReplicaIsOnlyALearner:
 		return noGrant
-	case voter.isEmpty && (voter.isLost || m.passesLogCheck(s, campaign.last)):
+	case voter.isEmpty && (voter.isLost || campaign.needsNoLogCheck || m.passesLogCheck(s, campaign.last)):
 		return emptyGrant // A lost disk may have any cluster map, so the log check shows nothing.
 	case voter.isEmpty || campaign.last.isBehind(voter.last):
 		return noGrant

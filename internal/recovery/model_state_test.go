@@ -61,6 +61,8 @@ type modelCampaign struct {
 	last      logPosition
 	applied   uint8 // The candidate's configuration.
 	isProbing bool  // It has had enough votes, and counts no others.
+	// needsNoLogCheck is the result of isInEveryQuorum.
+	needsNoLogCheck bool
 }
 
 type modelRole uint8

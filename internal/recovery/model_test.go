@@ -36,6 +36,8 @@ const (
 	emptyVoteLeavesTheTerm   modelMutant = "an empty vote leaves the term unchanged"
 	emptyVoteNeedsNoProbe    modelMutant = "an empty vote needs no probe"
 
+	restartedVoterOfTwoNeedsNoLogCheck modelMutant = "a restarted voter of two needs no log check"
+
 	// These two are safe, but stop a group that recovers with all rules.
 	emptyReplicaIsOnlyALearner  modelMutant = "an empty replica does not vote and returns as a learner"
 	emptyVoterReturnsAsALearner modelMutant = "an empty replica votes but returns as a learner"
@@ -66,7 +68,7 @@ var defaultModelCases = []modelCase{
 	{"123 123&12 12", modelBudget{1, 0, 0, 2}, []modelMutant{emptyVoterReturnsAsALearner}},
 	{"123 123&1234 1234", modelBudget{1, 0, 0, 1}, []modelMutant{changeIsASingleStep}},
 	{"1234 1234&123 123", modelBudget{1, 0, 0, 1}, nil},
-	{"12 12&123 123 123&13 13", modelBudget{1, 0, 0, 2}, []modelMutant{emptyVoteNeedsNoLogCheck}},
+	{"12 12&123 123 123&13 13", modelBudget{1, 0, 0, 2}, []modelMutant{emptyVoteNeedsNoLogCheck, restartedVoterOfTwoNeedsNoLogCheck}},
 	{"123", modelBudget{1, 0, 1, 1}, []modelMutant{emptyReplicaIsOnlyALearner}},
 	{"123 123&12 12 12&123 123", modelBudget{1, 0, 0, 1}, []modelMutant{restartIsTrusted}}, // A demotion and its promotion.
 }
