@@ -55,7 +55,7 @@ func (w *worker) tickHealth() {
 	}
 	w.bulkCostExcess = min(w.bulkCostExcess, 0) * 9 / 10 // The small writes of about a second must be outweighed.
 	w.writer.meter.RecordQueueing(w.queue.GetDelay())
-	leaderCount, stall := 0, ""
+	leaderCount, stall := 0, w.tickSnapshotWrites()
 	for _, r := range w.replicas {
 		r.recordEntryDelay()
 		r.tickDisks()

@@ -11,7 +11,7 @@ import (
 // progress times what a state machine waits for, whatever the cause. It counts ticks, so a pause of the
 // process is no stall. See journal/bug-leader-with-hung-storage.md.
 type progress struct {
-	tick int
+	workTimer // Of the calls of MachineLoop.Go.
 	// appliedTick is the last tick at which appliedIndex rose, or no entry waited.
 	appliedTick  int
 	appliedIndex uint64
@@ -19,18 +19,40 @@ type progress struct {
 	releaseCount uint64
 	// endedCheckpointCount is that of the worker at the last tick. Its rise is progress for an entry that waits for a checkpoint slot.
 	endedCheckpointCount uint64
-	// workStartTicks holds the start of each unfinished call of MachineLoop.Go, the oldest first.
-	workStartTicks []int
 }
 
-func (p *progress) beginWork() (startTick int) {
+// workTimer times work outside the loop.
+type workTimer struct {
+	tick           int
+	workStartTicks []int // Of the unfinished work, the oldest first.
+}
+
+func (p *workTimer) beginWork() (startTick int) {
 	p.workStartTicks = append(p.workStartTicks, p.tick)
 	return p.tick
 }
 
-func (p *progress) endWork(startTick int) {
+func (p *workTimer) endWork(startTick int) {
 	index := slices.Index(p.workStartTicks, startTick)
 	p.workStartTicks = slices.Delete(p.workStartTicks, index, index+1)
+}
+
+func (p *workTimer) countOldestWorkTicks() int {
+	if len(p.workStartTicks) == 0 {
+		return 0
+	}
+	return p.tick - p.workStartTicks[0]
+}
+
+// tickSnapshotWrites describes a write of an incoming snapshot that its sender has abandoned, and otherwise returns "".
+// The last write of a snapshot flushes the engine, which may exceed health.ProgressTimeoutTicks under load.
+func (w *worker) tickSnapshotWrites() string {
+	w.snapshotWrites.tick++
+	duration := time.Duration(w.snapshotWrites.countOldestWorkTicks()) * w.config.Timing.HeartbeatInterval
+	if duration < snapshotAckTimeout {
+		return ""
+	}
+	return fmt.Sprintf("a write of a snapshot has not returned for %v", duration.Round(time.Second))
 }
 
 // tickProgress describes the replica if it has stalled, and otherwise returns "".
@@ -48,8 +70,8 @@ func (r *replica) tickProgress() string {
 		p.appliedTick, p.appliedIndex = p.tick, r.applied.AppliedIndex
 	}
 	symptom, tickCount := "has applied no committed entry", p.tick-p.appliedTick
-	if len(p.workStartTicks) > 0 && p.tick-p.workStartTicks[0] > tickCount {
-		symptom, tickCount = "has waited for the storage engine", p.tick-p.workStartTicks[0]
+	if workTicks := p.countOldestWorkTicks(); workTicks > tickCount {
+		symptom, tickCount = "has waited for the storage engine", workTicks
 	}
 	if tickCount < health.ProgressTimeoutTicks {
 		return ""

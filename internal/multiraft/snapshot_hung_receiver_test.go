@@ -57,16 +57,20 @@ func TestHungReceiverDoesNotKeepTheSendersSnapshotSlots(t *testing.T) {
 
 // Four transfers keep the slots of the receiver, which refuses the snapshots of all other groups.
 func TestHungReceiverIsStalledAndDemotedInEachGroup(t *testing.T) {
-	c := startClusterWithLaggingGroups(t)
-	c.getNode(3).isWorkHung, c.getNode(3).isSyncHung = true, true
-	c.write(laggingGroupCount, 1)
-	c.Advance(snapshotAckTimeout + 2*stallTimeout)
-	for group := range keyspace.GroupID(laggingGroupCount) {
-		require.Equal(t, []uint32{3}, c.getReplica(1, group).getStatus().StalledVoterNodeIds, "group %d", group)
-	}
-	c.Advance(hungVoterTimeout)
-	for group := range keyspace.GroupID(laggingGroupCount) {
-		require.True(t, c.getReplica(1, group).isDemoted(3), "group %d", group)
+	for _, isSyncHung := range []bool{true, false} {
+		c := startClusterWithLaggingGroups(t)
+		c.getNode(3).isWorkHung, c.getNode(3).isSyncHung = true, isSyncHung
+		if isSyncHung {
+			c.write(laggingGroupCount, 1) // It starts a sync.
+		}
+		c.Advance(snapshotAckTimeout + 2*stallTimeout)
+		for group := range keyspace.GroupID(laggingGroupCount) {
+			require.Equal(t, []uint32{3}, c.getReplica(1, group).getStatus().StalledVoterNodeIds, "group %d, hung sync: %t", group, isSyncHung)
+		}
+		c.Advance(hungVoterTimeout)
+		for group := range keyspace.GroupID(laggingGroupCount) {
+			require.True(t, c.getReplica(1, group).isDemoted(3), "group %d, hung sync: %t", group, isSyncHung)
+		}
 	}
 }
 

@@ -135,7 +135,9 @@ func (r *replica) writeReceivedChunks() {
 func (r *replica) writeIncomingSpace(write func(engine.Space), done func()) {
 	w, transfer := r.worker, r.incoming
 	transfer.isWriting = true
+	startTick := w.snapshotWrites.beginWork()
 	w.loop.Go(func() { write(w.config.Engine.Space(transfer.space)) }, func() {
+		w.snapshotWrites.endWork(startTick)
 		transfer.isWriting = false
 		if r.incoming == transfer {
 			done()

@@ -40,6 +40,8 @@ type worker struct {
 	appendUsage        appendUsage // Any goroutine may use it.
 	handledAppendSizes appendSizes // The part of appendUsage whose entries the next processBatch writes.
 
+	snapshotWrites workTimer // A hung write outlasts its transfer, and may outlast its replica.
+
 	endedCheckpointCount uint64
 	isShuttingDown       bool
 	isFrozen             bool // See Host.Freeze.
