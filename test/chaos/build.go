@@ -29,7 +29,12 @@ const (
 	nextVersionBuild buildVariant = "-nextversion"
 	// currentVersionBuild is standardBuild, but never the runner itself, which may be a nextVersionBuild.
 	currentVersionBuild buildVariant = "-current"
+	// releasedBuild is standardBuild at releasedCommit.
+	releasedBuild buildVariant = "-released"
 )
+
+// releasedCommit is the latest release.
+const releasedCommit = "c4ec0865faf49cc133908869cea7b6a4e7a707d1"
 
 // Builder provides the executables of any number of runs. It builds each once, from the module of
 // the working directory, unless an existing one is given and the scenario needs no special build.
@@ -55,6 +60,12 @@ func (b *Builder) getExecutable(ctx context.Context, packagePath string, variant
 	arguments := []string{"build", "-o", executable}
 	switch variant {
 	case standardBuild, currentVersionBuild:
+	case releasedBuild:
+		sourceDirectory, err := b.extractRelease(ctx)
+		if err != nil {
+			return "", err
+		}
+		arguments = append([]string{"-C", sourceDirectory}, append(arguments, "-buildvcs=false")...)
 	case syncFaultBuild:
 		arguments = append(arguments, "-tags", syncfault.BuildTag)
 	case nextVersionBuild:
@@ -72,6 +83,20 @@ func (b *Builder) getExecutable(ctx context.Context, packagePath string, variant
 	}
 	_, err := runCommand(ctx, "go", append(arguments, packagePath)...)
 	return executable, err
+}
+
+// extractRelease returns a directory with the files of releasedCommit, from the repository of the working directory.
+func (b *Builder) extractRelease(ctx context.Context) (string, error) {
+	root, err := runCommand(ctx, "git", "rev-parse", "--show-toplevel")
+	if err != nil {
+		return "", err
+	}
+	archivePath := filepath.Join(b.Directory, "release.tar")
+	if _, err := runCommand(ctx, "git", "-C", root, "archive", "--prefix=release/", "--output", archivePath, releasedCommit); err != nil {
+		return "", err
+	}
+	_, err = runCommand(ctx, "tar", "-x", "-f", archivePath, "-C", b.Directory)
+	return filepath.Join(b.Directory, "release"), err
 }
 
 func runCommand(ctx context.Context, executable string, arguments ...string) (string, error) {

@@ -1,5 +1,3 @@
-//go:build nextversion
-
 package chaos
 
 import (
@@ -16,12 +14,11 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// These scenarios exist only in a runner with the tag nextversion, whose client outlasts the finalization. The nodes and
-// a second client start as normal builds.
+// The nodes and a second client start as builds of upgradeSource.
 
 func init() {
 	for _, name := range []string{"upgrade", "upgrade-crashes"} {
-		scenarios = append(scenarios, scenario{name: name, nodeCount: 3, shardCount: 8, usesNodes: true, variant: currentVersionBuild, execute: func(r *run) error {
+		scenarios = append(scenarios, scenario{name: name, nodeCount: 3, shardCount: 8, usesNodes: true, variant: upgradeSource, execute: func(r *run) error {
 			return (&rollingUpgrade{run: r, hasCrashes: name == "upgrade-crashes"}).runUnderLoad()
 		}})
 	}
@@ -36,7 +33,7 @@ type rollingUpgrade struct {
 
 // runUnderLoad upgrades, rolls back, upgrades and finalizes. Without crashes, no transaction may fail.
 func (u *rollingUpgrade) runUnderLoad() (err error) {
-	if u.nextExecutable, err = u.Builder.getExecutable(u.ctx, nodePackage, nextVersionBuild); err != nil {
+	if u.nextExecutable, err = u.Builder.getExecutable(u.ctx, nodePackage, upgradeTarget); err != nil {
 		return err
 	}
 	config := u.newWorkloadConfig("background", fullMix, max(u.Rate/2, 1))
@@ -150,7 +147,7 @@ func (u *rollingUpgrade) finalizeUpgrade() error {
 func (u *rollingUpgrade) restartFinalizedNodes() error {
 	wiped := u.random.IntN(u.NodeCount)
 	if err := errors.Join(u.replaceBinaries(u.nextExecutable), u.cluster.StopNode(wiped), os.RemoveAll(u.cluster.NodeDirectory(wiped)),
-		u.restartNode(wiped), u.waitUntilReady(), u.writeToAllShards()); err != nil {
+		u.restartNode(wiped), u.waitUntilReady(), u.writeToAllShards()); err != nil || upgradeTarget != nextVersionBuild {
 		return err
 	}
 	return u.waitUntil("the rebuilt node applies the new command", func(context.Context) error {

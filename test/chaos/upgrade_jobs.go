@@ -1,5 +1,3 @@
-//go:build nextversion
-
 package chaos
 
 import (
@@ -98,8 +96,10 @@ func (l *jobLoad) commitOnce(body func(context.Context, *primakv.Txn) error) (er
 			latest, attemptCount = txn, attemptCount+1
 			return body(ctx, txn)
 		})
-		if errors.Is(err, jobqueue.ErrEmpty) && attemptCount > 1 {
-			return err // The reservation of an attempt that has lost its connection lasts until its timeout.
+		// The reservation of an attempt that has lost its connection lasts until its timeout. A node of
+		// releasedCommit also skips a job whose entry is still locked.
+		if errors.Is(err, jobqueue.ErrEmpty) && (attemptCount > 1 || upgradeSource == releasedBuild) {
+			return err
 		}
 		if err == nil || !isDocumentedFailure(err) {
 			return nil

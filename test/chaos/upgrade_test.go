@@ -1,14 +1,17 @@
-//go:build nextversion
-
 package chaos
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/test/slowtest"
 )
 
 func TestRollingUpgrade(t *testing.T) {
+	if upgradeSource == releasedBuild {
+		slowtest.Require(t) // It also needs the Git history.
+	}
 	builder := &Builder{Directory: t.TempDir()}
 	for _, name := range []string{"upgrade", "upgrade-crashes"} {
 		t.Run(name, func(t *testing.T) {
