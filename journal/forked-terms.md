@@ -1,5 +1,7 @@
 # Compare the content of entries where logs are matched
 
+[leader-rollback.md](leader-rollback.md) later extended the comparison to the current term.
+
 ## Problem
 
 Simulator seed 7100214 ended with two checksums for one shard. A leader was restored with its memory, and appended entries 18 and 19 in its old term, which a follower

@@ -1,5 +1,7 @@
 # The client confirms a distant oracle's leadership
 
+This was deleted, because it let [a restored oracle reissue timestamps](bug-restored-oracle-reissues-timestamps.md).
+
 ## Problem
 
 A timestamp took two round trips: the request, and the leader's heartbeats to a quorum. Only one

@@ -11,7 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// The leaders in this file are restored with a clock that continues from the snapshot.
+// No clock shows the restores in this file.
 
 // runOnSettledCluster runs scenario on five nodes without load.
 func runOnSettledCluster(t *testing.T, scenario func(s *simulation)) {
@@ -190,4 +190,23 @@ func TestRestoredOracleRepeatsNoTimestamp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The node's clock shows only a short pause. Its peers have received all that it sent.
+func TestInstantRestoreUnderLoadKeepsTheHistorySerializable(t *testing.T) {
+	forEachZonedCluster(t, func(t *testing.T, s *simulation, zones [][]*machine) {
+		s.settings.thinkTime, s.settings.workersPerClient = time.Millisecond<<s.scheduler.Rand().IntN(6), 8
+		s.clients = append(s.clients, s.startWorkloadClient())
+		s.scheduler.Advance(200 * time.Millisecond)
+		restored := zones[0][0]
+		restore := s.snapshotMemory(restored)
+		s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 50*time.Millisecond))
+		restored.endpoint.kill(true)
+		s.scheduler.Advance(s.network.latency)
+		restore(clockJumps)
+		s.scheduler.Advance(500 * time.Millisecond)
+		s.settings.thinkTime = 2 * time.Second // The final transaction must not conflict.
+		s.scheduler.Advance(time.Second)
+		requireCommitWithin(t, s, commitTimeout)
+	})
 }
