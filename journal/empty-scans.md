@@ -26,4 +26,4 @@ Three alternating runs on 4 shared CPUs, 3 nodes and tmpfs were within their noi
 before and 13,200 to 20,700 after, in the second interval of 2 s. `bench wakeup --workers 1000 --tenants 1 --rate 1500` had a p50 of 8.5, 10.9
 and 9.8 ms before, and 6.8, 10.9 and 8.3 ms after, with 0.50 attempts per transaction instead of 0.69.
 
-**What remains.** A reservation hides an entry until its release arrives, which `Rollback` does not wait for. A page with entries may omit an older one.
+**What remains.** A page with entries may omit an older one.

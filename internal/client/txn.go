@@ -308,6 +308,13 @@ func (t *Txn) runTask(ctx context.Context, start func(*coordinator.Txn, func(err
 	return t.client.waitForTask(ctx, w, start(t.txn, w.done))
 }
 
+// waitForReleases keeps an ended transaction from hiding entries from a scan that follows it on another client.
+func (t *Txn) waitForReleases(ctx context.Context) {
+	if t.txn.MayHoldReservations() {
+		_ = t.client.fetch(ctx, fetchFunc(t.txn.WaitForReleases)) // An interruption does not change the outcome.
+	}
+}
+
 // finish runs a method that ends the transaction.
 func (t *Txn) finish(ctx context.Context, run func(context.Context) error) error {
 	t.mutex.Lock()
@@ -322,6 +329,7 @@ func (t *Txn) finish(ctx context.Context, run func(context.Context) error) error
 	}
 	err := run(ctx)
 	t.checkShards(ctx, err)
+	t.waitForReleases(ctx)
 	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		return t.txn.RecordInterruption(err)
 	}

@@ -307,6 +307,9 @@ func (m *commit) conclude(decided decision, abortCause error) {
 		m.finalizeSecondaries(decided)
 	}
 	if isCommitted {
+		if m.done != nil { // A one-phase commit has not passed completePrewrites.
+			m.txn.forgetWrittenReservations()
+		}
 		m.prepared.CommitTS = decided.outcome.CommitTS
 		m.stop(stateCommitted, nil)
 	} else {

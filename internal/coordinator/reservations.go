@@ -4,10 +4,42 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
+
+// reservationReleases tracks the end of a transaction's reservations. It belongs to the loop, except for isIncomplete.
+type reservationReleases struct {
+	pendingCount int         // The unanswered requests.
+	isIncomplete atomic.Bool // There is such a request, or a key in Txn.reservedKeys.
+	waiters      []func(error)
+}
+
+// MayHoldReservations reports whether WaitForReleases is needed.
+func (t *Txn) MayHoldReservations() bool { return t.releases.isIncomplete.Load() }
+
+// WaitForReleases calls done once the reservations that t has released so far hide no entry from another client: the leaders
+// have answered, or rpc.ReservationTimeout has passed. A caller may stop waiting for done.
+func (t *Txn) WaitForReleases(done func(error)) {
+	t.coordinator.loop.Post(func() {
+		t.releases.waiters = append(t.releases.waiters, done)
+		t.updateReleases()
+	})
+}
+
+// updateReleases follows each change of reservedKeys or of releases.pendingCount.
+func (t *Txn) updateReleases() {
+	releases := &t.releases
+	if releases.isIncomplete.Store(releases.pendingCount+len(t.reservedKeys) > 0); releases.pendingCount == 0 {
+		for _, done := range releases.waiters {
+			done(nil)
+		}
+		releases.waiters = nil
+	}
+}
 
 // getReservationOwner returns the StartTS, or a random number that is none if an early read asks first.
 func (t *Txn) getReservationOwner() uint64 {
@@ -22,7 +54,7 @@ func (t *Txn) recordReservations(entries []*wire.KeyValue) {
 	for _, entry := range entries {
 		t.reservedKeys = append(t.reservedKeys, entry.Key)
 	}
-	if t.isReleased {
+	if t.updateReleases(); t.isReleased {
 		t.releaseReservations()
 	}
 }
@@ -30,6 +62,7 @@ func (t *Txn) recordReservations(entries []*wire.KeyValue) {
 // forgetWrittenReservations drops the reservations that successful prewrites replaced with locks.
 func (t *Txn) forgetWrittenReservations() {
 	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return t.keys.get(key).mutation != nil })
+	t.updateReleases()
 }
 
 func (t *Txn) releaseReservations() {
@@ -66,7 +99,12 @@ func (t *Txn) sendReleases(keys [][]byte) {
 			count++
 		}
 		body := &wire.ReleaseReservationsRequest{StartTs: t.getReservationOwner(), Keys: keys[:count]}
-		c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}})
+		t.releases.pendingCount++
+		t.releases.isIncomplete.Store(true)
+		c.router.Call(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}}, rpc.ReservationTimeout, func(*wire.Response) {
+			t.releases.pendingCount--
+			t.updateReleases()
+		})
 		keys = keys[count:]
 	}
 }

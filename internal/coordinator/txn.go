@@ -91,6 +91,7 @@ type Txn struct {
 	queue            txnQueueState
 	reservedKeys     [][]byte
 	reservationOwner uint64 // See getReservationOwner.
+	releases         reservationReleases
 	pendingReads     list[wire.Request]
 	load             txnLoad
 	isReleased       bool

@@ -4,13 +4,12 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/shard/watch"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
-	// reservationTimeout is how long a skip-locked scan hides an entry that it does not then lock.
-	reservationTimeout  = watch.OfferTimeout
+	reservationTimeout  = rpc.ReservationTimeout
 	maxReservationCount = 256 << 10
 )
 

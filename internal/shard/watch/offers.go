@@ -10,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/mvcc"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -18,7 +19,7 @@ import (
 // a worker may claim another entry than the one that woke it.
 
 // OfferTimeout is how long an entry stays offered to one watch.
-const OfferTimeout = 500 * time.Millisecond
+const OfferTimeout = rpc.ReservationTimeout
 
 // maxDueCheckDelay bounds the lifetime of a timer, which cannot be cancelled.
 const maxDueCheckDelay = time.Minute
