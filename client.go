@@ -59,7 +59,7 @@ func (c *Client) Update(ctx context.Context, fn func(*Txn) error, options ...Txn
 	return c.run(ctx, applyOptions(options), fn)
 }
 
-// View is like Update for a transaction that only reads. Its writes fail.
+// View is like Update for a transaction that only reads. Its writes and [Txn.Prepare] fail.
 func (c *Client) View(ctx context.Context, fn func(*Txn) error, options ...TxnOption) error {
 	applied := applyOptions(options)
 	applied.ReadOnly = true

@@ -80,7 +80,13 @@ func (t *Txn) settleRemoteCommit(done func(error)) Task {
 
 // Prepare locks and validates. After done(nil), anybody may commit the result of Prepared, and the
 // locks get no more heartbeats.
-func (t *Txn) Prepare(done func(error)) Task { return t.startCommit(afterValidation, done) }
+func (t *Txn) Prepare(done func(error)) Task {
+	if t.options.ReadOnly {
+		done(fmt.Errorf("%w: a read-only transaction keeps no read set that Prepare could validate", ErrInvalidArgument))
+		return finishedTask{}
+	}
+	return t.startCommit(afterValidation, done)
+}
 
 // Abandon commits up to phase and then stops, as a crashed coordinator would. A failure before
 // phase is handled and reported as in Commit.
