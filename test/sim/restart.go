@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 )
@@ -82,6 +83,10 @@ func (s *simulation) checkRestart() error {
 	dead.crash()
 	defer dead.start()
 	s.scheduler.Advance(demotionTimeout + drawDuration(random, 3*time.Second))
+
+	// Its pin covers the later transactions, which can outlast the shortest versionRetention before they have their own.
+	pinning := s.operator.coordinator.Begin(coordinator.Options{}, func(error) {})
+	defer pinning.Release()
 
 	s.logf("%s restarts", restarted.address)
 	s.coverage["restart while another node was dead"]++
