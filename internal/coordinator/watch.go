@@ -107,7 +107,7 @@ func (t *watchTask) addCondition(index int, condition WatchCondition) {
 	if condition.AfterTS != 0 {
 		kind = wire.WatchKind_WATCH_CHANGE
 	} else if condition.Now != 0 {
-		kind, clockOrigin = wire.WatchKind_WATCH_DUE_ENTRY, time.Duration(condition.Now)-t.loop.Now()
+		kind, clockOrigin = wire.WatchKind_WATCH_DUE_ENTRY, time.Duration(max(condition.Now, 0))-t.loop.Now()
 	}
 	keyRange := &wire.KeyRange{Start: condition.Range.Start, End: condition.Range.End}
 	for shard, last := t.locateRange(condition.Range); shard <= last; shard++ {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"math"
 	"testing"
 	"time"
 
@@ -52,4 +53,14 @@ func TestChangeWatchIsNotConfirmedByALeaderWithoutAQuorum(t *testing.T) {
 	c.isPaused = false
 	c.advanceTime(10 * time.Millisecond)
 	require.Equal(t, []uint64{1}, c.confirmedIDs)
+}
+
+func TestDueWatchFiresIfItsClockPassesTheHighestTime(t *testing.T) {
+	c := &confirmingClient{harness: newHarness(t)}
+	prefix := []byte(localTag + "k")
+	c.leader.store.Put(binary.BigEndian.AppendUint64(prefix, uint64(time.Second)), []byte("job"), 1)
+	keyRange := &wire.KeyRange{Start: prefix, End: keyspace.PrefixEnd(prefix)}
+	c.poll(&wire.WatchRequest{Clock: 2, Added: []*wire.Watch{{Id: 1, Kind: wire.WatchKind_WATCH_DUE_ENTRY, Range: keyRange, ClockOrigin: math.MaxInt64 - 1}}})
+	c.advanceTime(time.Millisecond)
+	require.Equal(t, []uint64{1}, c.firedIDs)
 }

@@ -178,7 +178,8 @@ func (r *watchedRange) decodeDueTime(key []byte) time.Duration {
 
 // getCallerTime converts now, a time of the loop, to the clock of the caller of w.
 func (w *watch) getCallerTime(now time.Duration) time.Duration {
-	return max(0, w.clockOrigin+w.session.clockOffset+now)
+	clock := max(0, w.session.clockOffset+now)
+	return max(0, min(w.clockOrigin, math.MaxInt64-clock)+clock) // The sum saturates.
 }
 
 // getDueDelay returns the time until the entry of the scheduled check is due for w, or false if w awaits no such check.
