@@ -84,19 +84,25 @@ func (s *simulation) checkRestart() error {
 	defer dead.start()
 	s.scheduler.Advance(demotionTimeout + drawDuration(random, 3*time.Second))
 
-	// Its pin covers the later transactions, which can outlast the shortest versionRetention before they have their own.
-	pinning := s.operator.coordinator.Begin(coordinator.Options{}, func(error) {})
-	defer pinning.Release()
-
 	s.logf("%s restarts", restarted.address)
 	s.coverage["restart while another node was dead"]++
 	restarted.crash()
 	s.scheduler.Advance(drawDuration(random, 2*time.Second))
 	restarted.start()
 	restartedAt := s.scheduler.Now()
-	err := s.waitUntil(resumeTimeout, s.commitFinalTxn)
+	err := s.waitUntil(resumeTimeout, s.commitOnAllShards)
 	if delay := s.scheduler.Now() - restartedAt; err != nil || delay > resumeTimeout {
 		return errors.Join(fmt.Errorf("no commit for %v after %s restarted while %s was dead\n%s", delay, restarted.address, dead.address, s.describeReplicas()), err)
 	}
 	return nil
+}
+
+// commitOnAllShards is commitFinalTxn, and then only its writes if its reads have outlasted the snapshot. That happens on
+// a healthy cluster with the shortest versionRetention, and checkRetention refuses an earlier ErrTxnTooOld.
+func (s *simulation) commitOnAllShards() error {
+	if err := s.commitFinalTxn(); !errors.Is(err, coordinator.ErrTxnTooOld) {
+		return err
+	}
+	adds, _ := newCounterAdds()
+	return s.commitOperatorTxn(adds)
 }
