@@ -10,6 +10,6 @@ The existing test only pinged a shard, which needs no timestamp.
 **Fix.** The run names those shards to the metadata leader, and waits until the check is committed without them. Any shard that has lost no entry shows an unfinished load, and
 the recovery that reopens the others repeats the check.
 
-**Test.** `TestDamagedShardKeepsNoOtherClosedAfterRecover` now requests a timestamp.
+**Test.** `TestDamagedShardKeepsNoOtherClosedAfterRecover` now requests a timestamp, and gets none without the fix.
 
 **Cost.** One more request. A metadata leader of the previous release refuses it, which leaves the earlier behaviour.

@@ -9,7 +9,7 @@
 **Fix.** The [new verdict](recover-verdict.md) refuses both shards. If the operator confirms the copy nevertheless, the audit's proof withdraws the confirmations on which
 that shard has relied. Each shard that is not lossless without them stays closed and is reported. The run stores those in the map, because the next one finds their replicas trusted.
 
-**Test.** `TestProvenLossRefutesTheConfirmationForAllShards`.
+**Test.** `TestProvenLossRefutesTheConfirmationForAllShards` finds only shard 1 closed without the second plan.
 
 **Cost.** The audit cannot tell which of a shard's confirmed nodes is the copy, so it withdraws all. A run that is killed before it has stored the shards forgets them,
 as does one whose metadata leader runs the previous release.

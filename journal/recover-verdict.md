@@ -40,7 +40,19 @@ confirms a replaced one. A planner that counts every disk fails it, and so does 
 The flag is needed whenever a survivor on which the proof rests has restarted or paused, which is the usual reason for a recovery without a lost disk.
 Such a command used to succeed, and now exits with 2 until the flag is added. `status` and the refusal print it.
 
+## Variants from earlier reviews
+
+A pause, a survivor that has forgotten a fence, a rollback of all shards to one moment, and a disk that is restored with its marker each left no evidence. In each, the
+stale replica has restarted or paused, and cannot catch up without a leader that has its writes, so it is now unproven.
+
+## Checks
+
+3,000 new simulator seeds showed no loss and no false refusal. On real processes, the cases of a rebuild, a retirement, an earlier generation, damage and a proven loss also pass with all nodes
+confirmed. A cluster of version 4 with both releases was recovered, and its nodes then returned to the previous release.
+
 ## What remains
+
+The rollback of a running process that no clock, peer or hypervisor shows leaves its replicas trusted, for `recover` as for an election.
 
 A false confirmation can lose writes if no evidence exists. So can a node that an earlier recovery named in `--lost`, that was never stopped and has heard of no
 survivor: its replicas are still trusted. See [the lost majority](bug-lost-majority-serves.md).
