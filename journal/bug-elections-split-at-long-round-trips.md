@@ -11,4 +11,4 @@
 - Safety: only the start of campaigns changes, and no rule for a vote.
 - Cost: a candidate that withdraws for one that cannot win loses one election timeout. Beside a node of the previous release, which orders by ID, two coinciding candidates can both withdraw once.
 - Tests, with 10 seeds at each of 7 round trips from 30 ms to 1 s. Of the 70 runs, 25 of `TestPreVotesOfADemotedNodeDoNotPreventAnElection` failed before, 40 of `TestPreVotesOfALaggingVoterDoNotPreventAnElection`, and 60 of `TestDisconnectOfTheLeaderDoesNotSplitTheVote`. `TestNoNodeIsSlowAtAUniformLongRoundTrip` now fails 0 of 400 runs (`-degradation-seeds 200`).
-- `TestRunningVotersElectALeaderAfterRandomRestarts` combines random crashes, unequal round trips and a blocked link. It failed 12 of 300 seeds before this fix and [the relaying of votes](relayed-votes.md), and 0 of 4,000 after them.
+- `TestRunningVotersElectALeaderAfterRandomRestarts` combines random crashes and graceful stops, unequal round trips and a blocked link. It failed 44 of 300 seeds before this fix and [the relaying of votes](relayed-votes.md), and 0 of 4,000 after them.

@@ -81,3 +81,28 @@ func TestRelayedMessageForADeadNodeIsDropped(t *testing.T) {
 	c.Advance(time.Second)
 	require.Equal(t, 2, c.sentCounts[wire.RaftMessageType_RAFT_PROBE]-previousCount, "expected one copy for node 3 and one for node 2")
 }
+
+// Only the two voters can commit the promotion of node 3.
+func TestDemotedNodeReturnsBesideABlockedLinkBetweenTheVoters(t *testing.T) {
+	for seed := range uint64(10) {
+		c := startCluster(t, seed, smallTiming, 3, threeNodes)
+		c.crash(3)
+		c.waitUntilDemoted()
+		c.write(0, 100*int(seed)) // From some seed on, node 3 needs a snapshot.
+		c.blockLinks(func(fromID, toID uint32) bool { return fromID != 3 && toID != 3 })
+		c.Advance(time.Duration(seed) * time.Second)
+		c.start(3)
+		c.Advance(time.Millisecond)
+		c.waitUntil(10*time.Second, func() bool { return c.getReplica(3, 0).recovery.IsTrusted() && c.findLeader(0) != 0 })
+		c.write(0, 1)
+
+		// Node 3 votes again, after which no entry needs a relay.
+		c.Advance(10 * time.Second)
+		leader := c.getReplica(c.findLeader(0), 0)
+		require.True(t, leader.isVoter(3) && !leader.isJoint(), "seed %d:\n%s", seed, c.describe())
+		term := leader.store.term
+		c.Advance(time.Minute)
+		c.write(0, 1)
+		require.Equal(t, term, leader.store.term, "seed %d", seed)
+	}
+}

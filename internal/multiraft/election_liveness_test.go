@@ -24,7 +24,7 @@ func (s distantSender) SendRaft(address string, message *wire.RaftMessage) {
 	}
 }
 
-// The links have unequal round trips, and in half of the runs one is blocked.
+// The links have unequal round trips, and in half of the runs one is blocked from a random time on.
 func TestRunningVotersElectALeaderAfterRandomRestarts(t *testing.T) {
 	for seed := range *livenessSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -40,7 +40,7 @@ func TestRunningVotersElectALeaderAfterRandomRestarts(t *testing.T) {
 				}
 			}
 			if pair := random.Perm(len(nodeIDs)); seed%2 == 1 {
-				delays[pair[0]+1][pair[1]+1], delays[pair[1]+1][pair[0]+1] = -1, -1
+				c.After(c.drawDelay(30*time.Second), func() { delays[pair[0]+1][pair[1]+1], delays[pair[1]+1][pair[0]+1] = -1, -1 })
 			}
 			setSender := func(host *Host) { host.config.Sender = distantSender{c.getNode(host.config.NodeID).process, delays} }
 			c.forEachHost(setSender)
@@ -51,6 +51,11 @@ func TestRunningVotersElectALeaderAfterRandomRestarts(t *testing.T) {
 					if id := nodeIDs[random.IntN(len(nodeIDs))]; c.getNode(id).process == nil {
 						c.start(id)
 					} else {
+						if isGraceful := random.IntN(2) == 0; isGraceful {
+							isStopped := false
+							c.getNode(id).process.host.TransferLeaderships(func() { isStopped = true })
+							c.waitUntil(time.Minute, func() bool { return isStopped })
+						}
 						c.crash(id)
 						c.forEachHost(func(host *Host) { host.HandleDisconnect(fmt.Sprint(id)) })
 					}

@@ -23,10 +23,14 @@ func (r *replica) countElectionStepTicks() int {
 	var roundTrip time.Duration
 	for _, voters := range r.listVoterSets() {
 		for _, id := range voters {
-			roundTrip = max(roundTrip, r.worker.host.health.GetRoundTrip(keyspace.GetNodeID(id)))
+			nodeID := keyspace.GetNodeID(id)
+			roundTrip = max(roundTrip, min(r.worker.host.health.GetRoundTrip(nodeID), maxRoundTrip))
+			if len(voters) == 2 && len(r.worker.listRelays(r.group, nodeID)) > 0 {
+				roundTrip = 2 * maxRoundTrip // No probe measures the path through a relay.
+			}
 		}
 	}
-	return int(roundTripsPerElectionStep * min(roundTrip, maxRoundTrip) / r.worker.config.Timing.HeartbeatInterval)
+	return int(roundTripsPerElectionStep * roundTrip / r.worker.config.Timing.HeartbeatInterval)
 }
 
 // getCampaignTimeoutTicks scales the random part of the timeout too, since votes split within a round trip.
