@@ -25,6 +25,14 @@ A release acts only if its token is in the lease or in the list, and removes it.
 - Each deletion deletes one more key, which is usually absent. For a finished job it needs no further shard.
 - The list holds the latest 64 tokens. An older claim stays counted.
 
+`bench jobqueue --retention 1s`, with three nodes and the client on 4 CPUs of a busy machine, in three alternating runs. The figures are the means of the first 6 s, and include the cost of the
+[other fixes](bug-stale-entry-deletes-a-new-job.md) to the package. The runs differ by more than the two versions do.
+
+| package `jobqueue` | txn/s |
+| --- | --- |
+| previous release | 10,955; 11,547; 10,797 |
+| with the fixes | 10,799; 11,827; 8,979 |
+
 ## Beside the previous release
 
 - Its `RequeueStalled` writes no list. A Go release still recognizes a job that this has made `Dead`, by its unchanged `ReadyAt`. If the job had attempts left, the claim stays counted. So the changelog says to upgrade the maintenance first.
