@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/oracle"
 	"github.com/primakv/primakv/internal/placement"
@@ -81,7 +82,7 @@ func (l *leader) tick() {
 }
 
 func (l *leader) proposeRetention() {
-	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position())
+	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position(), clusterversion.GetActive(l.latestMap))
 }
 
 // editProposal returns the next entry, which the caller changes.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -23,8 +24,10 @@ type retention struct {
 	// recentPositions starts empty in each term, which holds the safe point for one window. Every
 	// pin that the previous leader would still honour is renewed in that time.
 	recentPositions history
-	oldPositions    history // Replicated.
-	horizons        history // Replicated.
+	// window lets the safe point advance if no term lasts that long. It is immutable and replicated, or nil.
+	window       *wire.TimestampSample
+	oldPositions history // Replicated.
+	horizons     history // Replicated.
 
 	pins           map[uint64]pin // By client ID.
 	replicatedPins replicatedPins
@@ -49,6 +52,7 @@ func startRetention(settings Settings, state *wire.RetentionState, shardCount in
 		recentPositions: history{delay: settings.VersionRetention},
 		oldPositions:    history{delay: settings.MaxPinAge, samples: state.GetOracleSamples()},
 		horizons:        history{delay: settings.OutcomeRetention, samples: state.GetHorizonSamples()},
+		window:          state.GetWindow(),
 		pins:            make(map[uint64]pin),
 		replicatedPins:  state.GetPins(),
 		recordFloors:    make([]keyspace.Timestamp, shardCount),
@@ -84,18 +88,23 @@ func (r *retention) setRecordFloor(shard keyspace.GroupID, floor keyspace.Timest
 	}
 }
 
-// advance returns the state to replicate, given the oracle's current position.
-func (r *retention) advance(now time.Duration, position keyspace.Timestamp) *wire.RetentionState {
+// advance returns the state to replicate, given the oracle's current position and the cluster's version.
+func (r *retention) advance(now time.Duration, position keyspace.Timestamp, version clusterversion.Version) *wire.RetentionState {
 	clock := r.readClock(now)
 	safePoint, minPinTS := r.recentPositions.advance(clock, position), r.oldPositions.advance(clock, position)
+	oldestInUse := position
 	for clientID, pin := range r.pins {
 		if clock-pin.renewedAt > r.pinLifetime {
 			delete(r.pins, clientID)
 		} else {
 			// A pin below minPinTS still stands for its client's younger transactions.
-			safePoint = min(safePoint, max(pin.startTS, minPinTS))
+			oldestInUse = min(oldestInUse, max(pin.startTS, minPinTS))
 		}
 	}
+	if version >= clusterversion.Version5 {
+		safePoint = max(safePoint, r.advanceWindow(clock, oldestInUse))
+	}
+	safePoint = min(safePoint, oldestInUse)
 	safePoint = max(r.watermarks.GetSafePoint(), r.applyReplicatedPins(safePoint, clock))
 	horizon := max(r.watermarks.GetHorizon(), min(safePoint, slices.Min(r.recordFloors)))
 	// Every transaction below a horizon was decided by then, so its outcome is kept for the full
@@ -104,5 +113,17 @@ func (r *retention) advance(now time.Duration, position keyspace.Timestamp) *wir
 	r.watermarks = &wire.Watermarks{SafePoint: safePoint, Horizon: horizon, OutcomeHorizon: outcomeHorizon}
 	return &wire.RetentionState{
 		Watermarks: r.watermarks, ClockNs: int64(clock), OracleSamples: r.oldPositions.samples, HorizonSamples: r.horizons.samples, Pins: r.replicatedPins,
+		Window: r.window,
 	}
+}
+
+// advanceWindow returns a safe point at the end of each window, and otherwise 0. A transaction below it began before the
+// window, and no term has replicated a pin of it for pinLifetime, in which its client renews many times.
+func (r *retention) advanceWindow(clock time.Duration, oldestInUse keyspace.Timestamp) (safePoint keyspace.Timestamp) {
+	if r.window != nil && clock-time.Duration(r.window.ClockNs) <= r.pinLifetime {
+		r.window = &wire.TimestampSample{ClockNs: r.window.ClockNs, Ts: min(r.window.Ts, oldestInUse)}
+		return 0
+	}
+	safePoint, r.window = r.window.GetTs(), &wire.TimestampSample{ClockNs: int64(clock), Ts: oldestInUse}
+	return safePoint
 }

@@ -3886,8 +3886,10 @@ type RetentionState struct {
 	// Past horizons, which become outcome horizons.
 	HorizonSamples []*TimestampSample `protobuf:"bytes,4,rep,name=horizon_samples,json=horizonSamples,proto3" json:"horizon_samples,omitempty"`
 	Pins           []*ReplicatedPin   `protobuf:"bytes,5,rep,name=pins,proto3" json:"pins,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 5: the start of the current window, and the lowest oracle position or pin that any term has had in it.
+	Window        *TimestampSample `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetentionState) Reset() {
@@ -3951,6 +3953,13 @@ func (x *RetentionState) GetHorizonSamples() []*TimestampSample {
 func (x *RetentionState) GetPins() []*ReplicatedPin {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *RetentionState) GetWindow() *TimestampSample {
+	if x != nil {
+		return x.Window
 	}
 	return nil
 }
@@ -4323,7 +4332,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fNodeDowntime\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +
-	"durationNs\"\xa4\x02\n" +
+	"durationNs\"\xdb\x02\n" +
 	"\x0eRetentionState\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
@@ -4331,7 +4340,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bclock_ns\x18\x02 \x01(\x03R\aclockNs\x12D\n" +
 	"\x0eoracle_samples\x18\x03 \x03(\v2\x1d.primakv.wire.TimestampSampleR\roracleSamples\x12F\n" +
 	"\x0fhorizon_samples\x18\x04 \x03(\v2\x1d.primakv.wire.TimestampSampleR\x0ehorizonSamples\x12/\n" +
-	"\x04pins\x18\x05 \x03(\v2\x1b.primakv.wire.ReplicatedPinR\x04pins\"<\n" +
+	"\x04pins\x18\x05 \x03(\v2\x1b.primakv.wire.ReplicatedPinR\x04pins\x125\n" +
+	"\x06window\x18\x06 \x01(\v2\x1d.primakv.wire.TimestampSampleR\x06window\"<\n" +
 	"\x0fTimestampSample\x12\x19\n" +
 	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts*_\n" +
@@ -4512,11 +4522,12 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	49, // 77: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
 	49, // 78: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
 	7,  // 79: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	49, // 80: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
