@@ -61,6 +61,9 @@ func (m *commit) abortForDrain() {
 // fail handles the first error before Commit was sent.
 func (m *commit) fail(cause error) {
 	switch {
+	case errors.Is(cause, ErrReadsOmitted):
+		m.txn.queue.entry = nil // The caller repeats the commit with all reads, and needs the spans until then.
+		m.stop(stateInDoubt, cause)
 	case errors.Is(cause, ErrTxnMismatch), errors.Is(cause, ErrWrongPrimary):
 		// The record belongs to another commit, which an Abort would destroy.
 		m.stop(stateInDoubt, cause)

@@ -171,6 +171,8 @@ func (r KeyRange) check() error {
 type ReadSet struct {
 	Keys   [][]byte
 	Ranges []KeyRange
+	// HasSkipLockedScan means that a SkipLocked scan has returned some of Keys. It affects only the spans of a rerun.
+	HasSkipLockedScan bool
 }
 
 // ExportReadSet returns a copy of what the transaction has read, for Resume.
@@ -188,6 +190,7 @@ func (t *Txn) ExportReadSet() ReadSet {
 }
 
 func (t *Txn) importReadSet(reads ReadSet) error {
+	t.queueScans.hasImportedScan = reads.HasSkipLockedScan
 	for _, key := range reads.Keys {
 		t.keys.set(bytes.Clone(key), keyUse{isRead: true})
 	}

@@ -8,20 +8,26 @@ import (
 )
 
 // This file moves the steps that need an unreachable shard out of the client's window. Their latency would lower
-// its limit, and they would then fill it. The window of the shard bounds them instead.
+// its limit, and they would then fill it. The window of the shard bounds them instead. They also release their spans, which would
+// stop the writers of healthy shards.
 
 // suspendStepIfUnreachable keeps the client's window from counting and measuring t until its next beginStep.
 func (t *Txn) suspendStepIfUnreachable(shard keyspace.GroupID) {
-	if t.load.isInStep && t.coordinator.router.IsUnreachable(shard) {
-		t.suspendStep()
+	if (t.load.isInStep || t.queue.entry != nil) && t.coordinator.router.IsUnreachable(shard) {
+		t.suspendForOutage()
 	}
+}
+
+func (t *Txn) suspendForOutage() {
+	t.coordinator.releaseEntry(t.queue.entry, errNotGranted)
+	t.suspendStep()
 }
 
 // suspendStepIfUnreachable is for a commit that has started before the outage, and so was not probed.
 func (m *commit) suspendStepIfUnreachable() {
 	isUnreachable := func(v validation) bool { return m.router.IsUnreachable(v.shard) }
-	if m.txn.load.isInStep && (slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) || slices.ContainsFunc(m.validations, isUnreachable)) {
-		m.txn.suspendStep()
+	if (m.txn.load.isInStep || m.txn.queue.entry != nil) && (slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) || slices.ContainsFunc(m.validations, isUnreachable)) {
+		m.txn.suspendForOutage()
 	}
 }
 
@@ -29,7 +35,7 @@ func (m *commit) suspendStepIfUnreachable() {
 func (m *commit) probeParticipant(shard keyspace.GroupID) {
 	window := m.router.GetWindow(shard)
 	window.Enter()
-	m.txn.suspendStep()
+	m.txn.suspendForOutage()
 	m.pendingCount++
 	m.call(newInspectRequest(shard, m.prepared.ID), func(response *wire.Response) {
 		if window.Leave(); response.Error.GetCode() == wire.ErrorCode_UNAVAILABLE {

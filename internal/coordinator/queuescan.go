@@ -28,12 +28,16 @@ type queueScanTable struct {
 	othersByStart btree.Map[string, *queueScan]
 	// liveKeys holds the keys with a buffered put or add. It is nil until a scan needs it.
 	liveKeys *btree.Set[string]
+	// hasImportedScan is ReadSet.HasSkipLockedScan of a resumed transaction.
+	hasImportedScan bool
 
 	unresolvedPageCount atomic.Int32 // A page may arrive after its caller has stopped waiting.
 }
 
 // CountUnresolvedPages returns how many pages of SkipLocked scans may have been empty only because of an outage.
 func (t *Txn) CountUnresolvedPages() int { return int(t.queueScans.unresolvedPageCount.Load()) }
+
+func (q *queueScanTable) hasScan() bool { return q.first != nil || q.hasImportedScan }
 
 // recordMutation keeps liveKeys current.
 func (q *queueScanTable) recordMutation(mutation *wire.Mutation) {

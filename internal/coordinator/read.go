@@ -30,11 +30,10 @@ func (t *Txn) CancelFetch() {
 // Read is a lookup of some keys in the transaction's snapshot. Call Fetch, and after done(nil)
 // TakeValues. A caller may also drop a Read without waiting for done.
 type Read struct {
-	txn      *Txn
-	items    []readItem // In the order of the caller's keys, and then those of addPrefetchKeys.
-	keyCount int        // The number of the caller's keys.
-	shards   []shardRead
-	round    readRound
+	txn    *Txn
+	items  []readItem // In the order of the caller's keys.
+	shards []shardRead
+	round  readRound
 }
 
 type readItem struct {
@@ -60,16 +59,11 @@ func (t *Txn) NewRead(keys [][]byte) (*Read, error) {
 	if err := cmp.Or(t.checkOpen(), checkKeys(keys)); err != nil {
 		return nil, err
 	}
-	r := &Read{txn: t, keyCount: len(keys)}
-	keys = t.addPrefetchKeys(keys)
-	r.items = make([]readItem, len(keys))
+	r := &Read{txn: t, items: make([]readItem, len(keys))}
 	buffer, slots := slices.Concat(keys...), make([]shardSlot, 0, len(keys))
 	for index, key := range keys {
 		r.items[index].key, buffer = buffer[:len(key):len(key)], buffer[len(key):]
-		if t.keys.get(key).isOverwritten() {
-			continue
-		}
-		if r.items[index].value = t.findPrefetched(key); r.items[index].value == nil {
+		if !t.keys.get(key).isOverwritten() {
 			slots = append(slots, newShardSlot(t.coordinator.locateKey(key), index))
 		}
 	}
@@ -187,11 +181,8 @@ func (r *Read) storeValues(s *shardRead, response *wire.Response) error {
 // key. The values include the transaction's own writes.
 func (r *Read) TakeValues() ([][]byte, error) {
 	table := &r.txn.keys
-	if r.keyCount < len(r.items) {
-		r.txn.prefetched = r.items[r.keyCount:]
-	}
-	values := make([][]byte, r.keyCount)
-	for index, item := range r.items[:r.keyCount] {
+	values := make([][]byte, len(r.items))
+	for index, item := range r.items {
 		use := table.get(item.key)
 		if item.value != nil && !r.txn.options.ReadOnly {
 			use.isRead, use.isChanged, use.isQueued = true, use.isChanged || item.value.Changed, item.value.Queued

@@ -28,7 +28,6 @@ type RetryState struct {
 	Spans    []*wire.Span       // What the attempt acquires before it takes its snapshot.
 	Duration time.Duration      // Of the previous attempt.
 
-	prefetchKeys [][]byte // See addPrefetchKeys.
 	// previous is nil, or the attempt whose Duration only its loop can read. Begin clears it.
 	previous *Txn
 }
@@ -81,7 +80,6 @@ func (t *Txn) GetNextRetryState() RetryState {
 				return t.keys.get(span.Key) != keyUse{} && c.locateKey(span.Key) != c.locateKey(key)
 			})
 		}
-		next.prefetchKeys = t.listPrefetchKeys(next.Spans)
 	}
 	return next
 }

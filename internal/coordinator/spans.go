@@ -30,13 +30,18 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 			spans = append(spans, &wire.Span{Key: bytes.Clone(key)})
 		}
 	}
+	// A holder conflicts on its own key if one of its reads has waited for a writer of that key, which then inherited its
+	// priority. It must hold what it reads, too, so that those writers take no locks there.
+	hasLostKey := hasHeldSpans && t.options.Retry.hasKey(conflictKey)
+	needsReads := !t.options.SnapshotIsolation || hasLostKey
 	var uncontended []*wire.Span
 	for key, use := range t.keys.iterate {
 		switch {
-		case key == string(conflictKey), use.mutation == nil && (!use.isRead || t.options.SnapshotIsolation):
+		case key == string(conflictKey), use.isReserved, use.mutation == nil && (!use.isRead || !needsReads):
 		case use.isQueued || use.isChanged:
 			spans = append(spans, newKeySpan(aliasBytes(key), use))
-		default:
+		// The next SkipLocked scan may return other entries. Workers that take this attempt's would wait for their keys.
+		case !t.queueScans.hasScan() || t.options.Retry.hasKey(aliasBytes(key)):
 			uncontended = append(uncontended, newKeySpan(aliasBytes(key), use))
 		}
 	}
@@ -45,7 +50,10 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 	if !hasHeldSpans {
 		return slices.Clone(spans[:keyCount])
 	}
-	ranges := t.chooseRanges(conflictKey)
+	var ranges []KeyRange
+	if needsReads {
+		ranges = t.chooseRanges(conflictKey, hasLostKey)
+	}
 	if keyCount < len(spans) && t.options.Retry.Attempt >= minCoverAttempt {
 		for _, span := range spans[keyCount:] {
 			ranges = append(ranges, KeyRange{span.Key, keyspace.Successor(span.Key)})
@@ -59,6 +67,10 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 		spans = append(spans, &wire.Span{Mode: wire.SpanMode_SPAN_MODE_READ, Range: &wire.KeyRange{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)}})
 	}
 	return spans
+}
+
+func (s RetryState) hasKey(key []byte) bool {
+	return slices.ContainsFunc(s.Spans, func(span *wire.Span) bool { return bytes.Equal(span.Key, key) })
 }
 
 func newKeySpan(key []byte, use keyUse) *wire.Span {
@@ -82,8 +94,9 @@ func (t *Txn) writesIn(keyRange KeyRange) bool {
 	return false
 }
 
-// chooseRanges returns the scanned ranges in which this attempt or an earlier one has conflicted.
-func (t *Txn) chooseRanges(conflictKey []byte) (ranges []KeyRange) {
+// chooseRanges returns the scanned ranges in which this attempt or an earlier one has conflicted, or all of them if
+// hasLostKey is set and no further range explains the conflict.
+func (t *Txn) chooseRanges(conflictKey []byte, hasLostKey bool) (ranges []KeyRange) {
 	var held []KeyRange
 	for _, span := range t.options.Retry.Spans {
 		if span.Range != nil && span.Shard == 0 {
@@ -91,10 +104,13 @@ func (t *Txn) chooseRanges(conflictKey []byte) (ranges []KeyRange) {
 		}
 	}
 	scannedRanges := t.listScannedRanges()
+	needsAll := hasLostKey && !slices.ContainsFunc(scannedRanges, func(scanned KeyRange) bool {
+		return scanned.contains(aliasString(conflictKey)) && !slices.ContainsFunc(held, scanned.touches)
+	})
 	isUnused := func(keyRange KeyRange) bool { return !slices.ContainsFunc(scannedRanges, keyRange.touches) }
 	for _, scanned := range scannedRanges {
 		index := slices.IndexFunc(held, scanned.touches)
-		if index < 0 && !scanned.contains(aliasString(conflictKey)) {
+		if index < 0 && !needsAll && !scanned.contains(aliasString(conflictKey)) {
 			continue
 		}
 		if index < 0 {
@@ -122,11 +138,8 @@ func coverRanges(ranges []KeyRange) KeyRange {
 	return cover
 }
 
-// listScannedRanges returns the ranges in which a write can make t fail. They are ascending and not adjacent.
+// listScannedRanges returns the ranges that t has scanned. They are ascending and not adjacent.
 func (t *Txn) listScannedRanges() (merged []KeyRange) {
-	if t.options.SnapshotIsolation {
-		return nil
-	}
 	ranges := make([]KeyRange, len(t.ranges))
 	for index, scanned := range t.ranges {
 		ranges[index] = scanned.getConsumed()

@@ -80,7 +80,6 @@ type Txn struct {
 	keys         keyTable // Invariant: once the state is not stateOpen, only RecycleWrites changes it.
 	ranges       []*scannedRange
 	queueScans   queueScanTable
-	prefetched   []readItem // See addPrefetchKeys.
 	// canRecycleWrites means that the transaction has committed and that all its prewrites are answered.
 	canRecycleWrites bool
 

@@ -22,9 +22,6 @@ const (
 	renewalInterval = rpc.QueueEntryTTL / 5
 	// maxRefusalDelay bounds the time between a leader's refusal and its report to the caller.
 	maxRefusalDelay = 500 * time.Millisecond
-	// permitFactor is the duration of a permit, in attempts. A range stops all of its writers, and is therefore held
-	// for only this part of the time.
-	permitFactor = 8
 )
 
 // errNotGranted ends a wait after which the attempt runs without its spans.
@@ -49,7 +46,8 @@ type txnQueueState struct {
 	entry        *queueEntry        // What the attempt waits for or holds, or nil.
 	priority     keyspace.Timestamp // 0 unless the spans were granted.
 	callDeadline time.Duration      // When the caller gives up all attempts, or 0.
-	duration     time.Duration      // From the StartTS to the first releaseSnapshot.
+	grantedAt    time.Duration      // 0 unless this coordinator has obtained the grant.
+	duration     time.Duration      // From the grant, or else the StartTS, to the first releaseSnapshot.
 }
 
 // getHoldTimeout bounds the time for which a stalled attempt, or a gateway caller that never ends it, delays others. It
@@ -96,9 +94,13 @@ func (t *Txn) startInQueue(done func(error)) {
 	if t.queue.callDeadline == 0 && t.options.Timeout > 0 {
 		t.queue.callDeadline = c.loop.Now() + min(t.options.Timeout, maxPinDuration)
 	}
+	if slices.ContainsFunc(slices.Sorted(maps.Keys(c.groupSpans(retry.Spans))), c.router.IsUnreachable) { // See renewEntries.
+		t.startAfterBackoff(done)
+		return
+	}
 	acquireSpans := func() {
 		t.acquireEntry(retry.Priority, retry.Spans, retry.getHoldTimeout(), done, func() {
-			t.queue.priority = retry.Priority
+			t.queue.priority, t.queue.grantedAt = retry.Priority, c.loop.Now()
 			t.load = txnLoad{mayStart: true, hasWaited: true} // A holder delays its whole queue.
 			t.start(done)
 		})
@@ -113,9 +115,7 @@ func (t *Txn) startInQueue(done func(error)) {
 		acquireSpans()
 		return
 	}
-	// The permit outlasts the attempt, so it needs a priority of its own. The oracle issues none of these.
-	priority := retry.Priority + 1 + keyspace.Timestamp(retry.Attempt)%(keyspace.TimestampStep-1)
-	t.acquireEntry(priority, permits, permitFactor*retry.Duration, done, acquireSpans)
+	t.acquireEntry(rpc.GetPermitPriority(retry.Priority, uint32(retry.Attempt)), permits, rpc.PermitFactor*retry.Duration, done, acquireSpans)
 }
 
 // acquireEntry asks all shards of spans in parallel. Unless it calls onGrant, it completes Begin with done.
@@ -128,7 +128,8 @@ func (t *Txn) acquireEntry(priority keyspace.Timestamp, spans []*wire.Span, hold
 	entry := &queueEntry{priority: priority, attempt: uint32(retry.Attempt), shards: slices.Sorted(maps.Keys(byShard)), renewAt: now + renewalInterval, deadline: math.MaxInt64}
 	var maxWaitMs uint32
 	if t.queue.callDeadline != 0 {
-		margin := min(t.options.Timeout/4, retry.getHoldTimeout())
+		// The previous attempt may have spent most of the call's timeout behind a lock, so its duration is only an upper bound.
+		margin := min(max(t.queue.callDeadline-now, 0)/4, retry.getHoldTimeout())
 		entry.deadline, maxWaitMs = t.queue.callDeadline-margin, max(1, countMilliseconds(t.queue.callDeadline-2*margin-now))
 	}
 	entry.pendingShards, entry.done = slices.Clone(entry.shards), func(err error) {
@@ -216,7 +217,7 @@ func (c *Coordinator) renewEntries() {
 		case entry.deadline <= now:
 			c.releaseEntry(entry, refusalError(cmp.Or(entry.pendingShards...)))
 		case entry.renewAt > now:
-		case slices.ContainsFunc(entry.pendingShards, c.router.IsUnreachable): // The entry would stop keys of the other shards.
+		case slices.ContainsFunc(entry.shards, c.router.IsUnreachable): // The entry would stop keys of the other shards.
 			c.releaseEntry(entry, errNotGranted)
 		default:
 			entry.renewAt = now + renewalInterval
@@ -235,7 +236,7 @@ func (c *Coordinator) renewEntries() {
 // leaveQueue is part of releaseSnapshot, and precedes its change of isReleased.
 func (t *Txn) leaveQueue() {
 	if !t.isReleased && t.pinNode.item != nil {
-		t.queue.duration = t.coordinator.loop.Now() - t.pinnedAt
+		t.queue.duration = t.coordinator.loop.Now() - cmp.Or(t.queue.grantedAt, t.pinnedAt)
 	}
 	if t.queue.entry != nil {
 		t.coordinator.releaseEntry(t.queue.entry, ErrClosed)

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -124,50 +123,4 @@ func TestSpansOfAReleasedTxnAreRenewedUntilTheirTimeout(t *testing.T) {
 	require.Equal(t, []uint64{7}, h.expectSent("heartbeat@1")[0].GetHeartbeat().Priorities)
 	h.advance(renewalInterval)
 	h.expectSent("releasespans@1")
-}
-
-func TestFirstReadOfAHolderPrefetchesItsOtherKeys(t *testing.T) {
-	h := newHarness(t)
-	first := h.begin(Options{UsesRetry: true})
-	first.options.Retry.Attempt = 1
-	h.read(first, key1, &wire.Value{Changed: true})
-	h.read(first, key2, &wire.Value{})
-	h.read(first, key3, &wire.Value{})
-	h.commit(h.put(first, key1))
-	second := first.Retry(h.newResult().set)
-	h.answer(emptyResponse, "acquirespans@1", "acquirespans@2", "acquirespans@3")
-	h.skipSent()
-	readKey := func(key []byte, expectedSent ...string) string {
-		read, err := second.NewRead([][]byte{key})
-		require.NoError(t, err)
-		read.Fetch(h.newResult().set)
-		for name := range slices.Values(expectedSent) {
-			h.answer(newValues(&wire.Value{Found: true, Value: []byte(name)}), name)
-		}
-		h.expectSent(expectedSent...)
-		values, err := read.TakeValues()
-		require.NoError(t, err)
-		require.Len(t, values, 1)
-		return string(values[0])
-	}
-	require.Equal(t, "read@1", readKey(key1, "read@1", "read@2", "read@3"))
-	require.Equal(t, "read@2", readKey(key2))
-	require.NoError(t, second.Put(key2, []byte("own")))
-	require.Equal(t, "own", readKey(key2))
-	require.Equal(t, [][]byte{key1, key2}, second.ExportReadSet().Keys, "an unused value is not validated")
-}
-
-func TestHolderReadsEarlyOnlyWithoutPrefetch(t *testing.T) {
-	for _, prefetchKeys := range [][][]byte{{key1}, {key1, makeKey(1, "other")}} {
-		h := newHarness(t)
-		txn, err := h.coordinator.BeginLazily(Options{UsesRetry: true, Retry: RetryState{Attempt: 1, prefetchKeys: prefetchKeys}})
-		require.NoError(t, err)
-		txn.queue.priority = 1
-		read, err := txn.NewRead([][]byte{key1})
-		require.NoError(t, err)
-		read.Fetch(h.newResult().set)
-		sent := h.expectSent("read@1")[0].GetRead()
-		require.Equal(t, prefetchKeys, sent.Keys)
-		require.Equal(t, len(prefetchKeys) == 1, sent.Ts == 0)
-	}
 }

@@ -16,6 +16,16 @@ const QueueEntryTTL = 250 * time.Millisecond
 // QueuePauseDuration is how long a wait queue pauses for the attempts that have no priority.
 const QueuePauseDuration = 100 * time.Millisecond
 
+// PermitFactor is the duration of a permit, in multiples of the time for which its attempt holds a range. A range stops
+// all of its writers, and is therefore held for only this part of the time.
+const PermitFactor = 8
+
+// GetPermitPriority returns the priority of the permit that precedes the entry of priority and attempt. A permit outlasts
+// its attempt, so it needs a priority of its own. The oracle issues none of these.
+func GetPermitPriority(priority keyspace.Timestamp, attempt uint32) keyspace.Timestamp {
+	return priority + 1 + keyspace.Timestamp(attempt)%(keyspace.TimestampStep-1)
+}
+
 // CheckSpans refuses spans that no coordinator creates. Every decoder of spans calls it, because wait queues index arrays by mode.
 func CheckSpans(spans []*wire.Span) *wire.Error {
 	if len(spans) == 0 || len(spans) > MaxSpanCount {

@@ -25,6 +25,7 @@ type request struct {
 	queriedStartTS   keyspace.Timestamp // The holder of the latest startHolderQuery.
 	nextReportAt     time.Duration      // See reportProgress.
 	lockWaitReportAt time.Duration      // See reportLockWaits. It is 0 until the request waits for a lock.
+	pauseWaitEndsAt  time.Duration      // 0, or when an AcquireSpans request stops waiting for the pauses of its keys.
 	charge           waiterCharge
 	droppedSize      int // The encoded size of the body that dropBody has removed, or 0.
 	// scanRemainder is nil, or the rest of the range of a scan that has found nothing in emptyPreloadCount preloads.

@@ -49,12 +49,16 @@ func (l *leader) handleAcquireSpans(r request, acquire *wire.AcquireSpansRequest
 	}
 	for _, span := range acquire.Spans {
 		if blocker := l.queue.FindBlocker(acquire.Priority, span); blocker != nil {
+			r.pauseWaitEndsAt = 0
 			l.park(&blocker.Waiters, len(blocker.Waiters), r)
 			return
 		}
 	}
+	// Only the pauses in progress count. Many keys with their own schedules are never all between two pauses.
+	now := l.config.Loop.Now()
+	r.pauseWaitEndsAt = cmp.Or(r.pauseWaitEndsAt, now+rpc.QueuePauseDuration)
 	for _, span := range acquire.Spans {
-		if l.queue.pauses.IsPaused(span.Key, l.config.Loop.Now()) {
+		if now < r.pauseWaitEndsAt && l.queue.pauses.IsPaused(span.Key, now) {
 			l.park(&l.waiters[awaitsPauseEnd], len(l.waiters[awaitsPauseEnd]), r)
 			return
 		}

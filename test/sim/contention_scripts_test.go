@@ -104,7 +104,9 @@ func (s *simulation) runScriptLine(line scriptLine, contenders map[string]*conte
 //	callers=          the default is one, which starts at once
 //	function=         the duration of each attempt's function
 //	delay=            selects a loop around Begin with WithRetryOf; with bare, without it; jitter= adds a random delay
-//	scan=PREFIX       precedes the writes
+//	scan=PREFIX       precedes the writes; with reads-first, it follows them
+//	preparation=      the duration of work that precedes the scan, or else the keys
+//	snapshot          selects snapshot isolation
 //	write=            add, put-if-absent, delete, late-delete, insert (a new key after each of keys) or insert-and-add; the default is a read and a put
 //	other-deletes=    with delete, the number of further keys
 //	delegated         selects a lightly loaded client
@@ -118,6 +120,7 @@ func (s *simulation) startContender(line scriptLine) *contender {
 	delay := getArgument[time.Duration](line, "delay")
 	c := newInserter(getArgument[time.Duration](line, "function"), delay, keys...)
 	c.client, c.omitsRetryState = s.startClientWithShare(share), line.HasArg("bare")
+	c.preparationTime, c.readsFirst, c.isSnapshotIsolation = getArgument[time.Duration](line, "preparation"), line.HasArg("reads-first"), line.HasArg("snapshot")
 	if line.HasArg("scan") {
 		c.scanPrefix = []byte(getArgument[string](line, "scan"))
 	}

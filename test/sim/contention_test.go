@@ -38,9 +38,13 @@ type contender struct {
 	// getScanEnd returns the end of that scan. Nil selects the end of scanPrefix.
 	getScanEnd func() []byte
 	// nested makes one call after each scan, unless it is nil. The function continues when that has ended.
-	nested       *contender
-	functionTime time.Duration
-	timeout      time.Duration // 0 means none.
+	nested *contender
+	// readsFirst moves the scan behind the reads and writes of keys, and behind preparationTime.
+	readsFirst          bool
+	isSnapshotIsolation bool          // Only for Update.
+	preparationTime     time.Duration // Precedes the scan, and the keys unless readsFirst is set.
+	functionTime        time.Duration
+	timeout             time.Duration // 0 means none.
 	// ownRetryDelay selects a retry loop around Begin, unless it is 0.
 	ownRetryDelay   time.Duration
 	omitsRetryState bool                   // That loop does not use WithRetryOf.
@@ -87,7 +91,7 @@ func (c *contender) runCall(onEnd func()) {
 		call.beginAttempt(func(done func(error)) *coordinator.Txn { return c.coordinator.Begin(coordinator.Options{}, done) })
 		return
 	}
-	txn, err := c.coordinator.BeginLazily(coordinator.Options{UsesRetry: true, Timeout: c.timeout})
+	txn, err := c.coordinator.BeginLazily(coordinator.Options{UsesRetry: true, Timeout: c.timeout, SnapshotIsolation: c.isSnapshotIsolation})
 	mustSucceed(err)
 	call.startBody(txn)
 }
@@ -117,8 +121,24 @@ func (c *contenderCall) startBody(txn *coordinator.Txn) {
 	if c.onAttempt != nil {
 		c.onAttempt(txn)
 	}
+	prepareAndScan := func(nextStep func()) {
+		if c.preparationTime == 0 {
+			c.startScan(txn, nextStep)
+		} else {
+			c.After(c.preparationTime, func() { c.startScan(txn, nextStep) })
+		}
+	}
+	commit := func() { c.commitAfterFunction(txn) }
+	if c.readsFirst {
+		c.writeKeys(txn, c.keys, func() { prepareAndScan(commit) })
+	} else {
+		prepareAndScan(func() { c.writeKeys(txn, c.keys, commit) })
+	}
+}
+
+func (c *contenderCall) startScan(txn *coordinator.Txn, nextStep func()) {
 	if c.scanPrefix == nil {
-		c.runBody(txn, c.keys)
+		nextStep()
 		return
 	}
 	keyRange := coordinator.KeyRange{Start: c.scanPrefix, End: keyspace.PrefixEnd(c.scanPrefix)}
@@ -127,43 +147,47 @@ func (c *contenderCall) startBody(txn *coordinator.Txn) {
 	}
 	scan, err := txn.NewScan(keyRange, coordinator.ScanOptions{})
 	mustSucceed(err)
-	c.consumeScan(txn, scan)
+	c.consumeScan(txn, scan, nextStep)
 }
 
-func (c *contenderCall) consumeScan(txn *coordinator.Txn, scan *coordinator.Scan) {
+func (c *contenderCall) consumeScan(txn *coordinator.Txn, scan *coordinator.Scan, nextStep func()) {
 	for {
 		_, progress, err := scan.Next()
 		mustSucceed(err)
 		switch progress {
 		case coordinator.HasItem:
 		case coordinator.NeedsFetch:
-			scan.Fetch(c.continueWith(&txn, func() { c.consumeScan(txn, scan) }))
+			scan.Fetch(c.continueWith(&txn, func() { c.consumeScan(txn, scan, nextStep) }))
 			return
 		case coordinator.Exhausted:
 			if c.nested == nil {
-				c.runBody(txn, c.keys)
+				nextStep()
 			} else {
-				c.nested.runCall(func() { c.runBody(txn, c.keys) })
+				c.nested.runCall(nextStep)
 			}
 			return
 		}
 	}
 }
 
-func (c *contenderCall) runBody(txn *coordinator.Txn, keys [][]byte) {
+func (c *contenderCall) commitAfterFunction(txn *coordinator.Txn) {
+	c.After(c.functionTime, func() {
+		if !c.isEnded {
+			c.attemptCount++
+			task := txn.Commit(c.continueWith(&txn, func() { c.endCall(nil) }))
+			c.cancel = func() { task.Cancel(errCancelled) }
+		}
+	})
+}
+
+func (c *contenderCall) writeKeys(txn *coordinator.Txn, keys [][]byte, nextStep func()) {
 	c.cancel = func() { txn.Discard(errCancelled) }
 	switch {
 	case len(keys) == 0:
-		c.After(c.functionTime, func() {
-			if !c.isEnded {
-				c.attemptCount++
-				task := txn.Commit(c.continueWith(&txn, func() { c.endCall(nil) }))
-				c.cancel = func() { task.Cancel(errCancelled) }
-			}
-		})
+		nextStep()
 	case c.write != nil:
 		mustSucceed(c.write(txn, keys[0]))
-		c.runBody(txn, keys[1:])
+		c.writeKeys(txn, keys[1:], nextStep)
 	default:
 		read, err := txn.NewRead(keys[:1])
 		mustSucceed(err)
@@ -172,7 +196,7 @@ func (c *contenderCall) runBody(txn *coordinator.Txn, keys [][]byte) {
 			mustSucceed(err)
 			count := binary.LittleEndian.Uint64(append(values[0], make([]byte, 8)...))
 			mustSucceed(txn.Put(keys[0], binary.LittleEndian.AppendUint64(nil, count+1)))
-			c.runBody(txn, keys[1:])
+			c.writeKeys(txn, keys[1:], nextStep)
 		}))
 	}
 }

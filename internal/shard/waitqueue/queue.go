@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -50,7 +51,10 @@ type Entry[W any] struct {
 	attempt   uint32
 	isGranted bool
 	spans     []*wire.Span
+	addedAt   time.Duration
 	expiresAt time.Duration
+	// endsAt is 0, or the time beyond which no heartbeat renews the permit of an attempt that has ended.
+	endsAt time.Duration
 }
 
 // claim is one span of an entry.
@@ -112,7 +116,7 @@ func (q *Queue[W]) Add(acquire *wire.AcquireSpansRequest, now time.Duration) (re
 	if q.HasEntry(acquire.Priority, acquire.Attempt) {
 		return nil, nil
 	}
-	removed = q.Remove(acquire.Priority, acquire.Attempt, now)
+	removed = q.removeEntry(acquire.Priority, acquire.Attempt, now)
 	if _, exists := q.entries.Get(acquire.Priority); exists {
 		return nil, ErrSuperseded
 	}
@@ -124,7 +128,7 @@ func (q *Queue[W]) Add(acquire *wire.AcquireSpansRequest, now time.Duration) (re
 			return removed, ErrLongWait
 		}
 	}
-	entry := &Entry[W]{priority: acquire.Priority, attempt: acquire.Attempt, spans: acquire.CloneVT().Spans, expiresAt: now + rpc.QueueEntryTTL}
+	entry := &Entry[W]{priority: acquire.Priority, attempt: acquire.Attempt, spans: acquire.CloneVT().Spans, addedAt: now, expiresAt: now + rpc.QueueEntryTTL}
 	q.entries.Set(entry.priority, entry)
 	for _, span := range entry.spans {
 		if span.Range == nil && !q.HasKey(span.Key) {
@@ -156,11 +160,29 @@ func (q *Queue[W]) estimateWait(priority keyspace.Timestamp, key []byte) time.Du
 
 // Remove returns the entry that it has removed, or nil if there is none or it is that of a later attempt.
 func (q *Queue[W]) Remove(priority keyspace.Timestamp, attempt uint32, now time.Duration) *Entry[W] {
+	removed := q.removeEntry(priority, attempt, now)
+	if removed == nil {
+		q.shortenPermit(priority, attempt, now, now) // Add has refused the entry, or it was removed before.
+	}
+	return removed
+}
+
+// shortenPermit bounds the permit of an attempt, if it has one, by the time for which its entry has existed. The sender has
+// requested the permit for the duration of the previous attempt, which may have stalled.
+func (q *Queue[W]) shortenPermit(priority keyspace.Timestamp, attempt uint32, addedAt, now time.Duration) {
+	if permit, exists := q.entries.Get(rpc.GetPermitPriority(priority, attempt)); exists && permit.attempt == attempt && permit.endsAt == 0 {
+		permit.endsAt = addedAt + rpc.PermitFactor*(now-addedAt)
+		permit.expiresAt = min(permit.expiresAt, permit.endsAt)
+	}
+}
+
+func (q *Queue[W]) removeEntry(priority keyspace.Timestamp, attempt uint32, now time.Duration) *Entry[W] {
 	entry, exists := q.entries.Get(priority)
 	if !exists || entry.attempt > attempt {
 		return nil
 	}
 	q.entries.Delete(priority)
+	q.shortenPermit(priority, entry.attempt, entry.addedAt, now)
 	for _, span := range entry.spans {
 		claims := q.getClaims(span)
 		index := claims.countOlder(priority)
@@ -187,7 +209,7 @@ func (q *Queue[W]) recordAdvance(key string, now time.Duration) {
 // Renew restarts the TTL of the entry with priority, if there is one.
 func (q *Queue[W]) Renew(priority keyspace.Timestamp, now time.Duration) {
 	if entry, exists := q.entries.Get(priority); exists {
-		entry.expiresAt = now + rpc.QueueEntryTTL
+		entry.expiresAt = min(now+rpc.QueueEntryTTL, cmp.Or(entry.endsAt, math.MaxInt64))
 	}
 }
 
