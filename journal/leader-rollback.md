@@ -52,11 +52,27 @@ A contended key committed 432 times per second in a simulation that used to requ
 At a round trip of 1 s, a timestamp now takes up to 3 s, and the wait for one of a router's two requests used up the timeout of 5 s
 (`TestConcurrentCommitsFinishAtARoundTripOfOneSecond`). A router therefore sends a further request once the latest is 500 ms old.
 
+Three alternating runs of 10 s of `shapes three-nodes --memory-limit 1GiB -- --workers 256`, with the nodes on 3 CPUs and the client on 1 of a busy machine, lost 27% of the rate.
+In that closed loop, the added latency and the added messages both count, and they were not separated.
+
+| | txn/s | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| before | 10,823, 11,776, 11,819 | 21, 19, 19 | 44, 41, 44 |
+| after | 8,301, 9,208, 7,622 | 26, 23, 28 | 57, 54, 64 |
+
 ## Compatibility
 
 The new fields are not stored, and version 4 ignores them, so they need no finalization. A leader or follower of version 4 gives no protection. A client of version 4 still offers to
 confirm the oracle, and accepts a response without a term as confirmed. A new follower refuses the fork of a restored leader of version 4, which does not learn why, so that group
 may commit nothing until the leader restarts. That case was not run.
+
+## Checks
+
+3,000 new simulator seeds showed no stale read, fork or reused timestamp. In one, the simulator took a restored node for repaired by a report from before its interruption, lost a second
+node, and failed on the correct refusal of `recover`. It now waits for a later report.
+
+With QEMU, 3 of about 20 restores left the guest without a console or a network. After one more, the console worked, but the cluster had no leader for 80 s and no node logged a warning. That did not repeat
+in 12 further restores, and its cause is unknown.
 
 ## Limits
 

@@ -174,7 +174,7 @@ func (s *simulation) detectRepair() bool {
 	if s.damaged == nil || s.isRepaired {
 		return true
 	}
-	if s.recoverCommand.isRunning() {
+	if s.recoverCommand.isRunning() || s.isRestoreUnreported {
 		return false
 	}
 	m, clusterMap := s.damaged, s.findCurrentMap()

@@ -105,6 +105,7 @@ func (s *simulation) restoreMemory(m *machine) func() {
 	if s.script == nil || s.snapshotCount == 2 || lagging == m || m.endpoint.isDead || !s.detectRepair() {
 		return nil
 	}
+	interruptions := m.monitor.Observe().Interruptions
 	restore, process := s.snapshotMemory(m), m.endpoint
 	defer s.isolateMachines(lagging)()
 	s.scheduler.Advance(drawDuration(random, 4*time.Second>>random.IntN(3)))
@@ -118,9 +119,21 @@ func (s *simulation) restoreMemory(m *machine) func() {
 		kind = clockJumps
 	}
 	restore(kind)
+	s.delayRepairUntilReported(m, m.endpoint, interruptions)
 	undo := s.isolateMachines(m, lagging)
-	s.scheduler.Advance(3 * s.settings.reportInterval) // detectRepair must not read the report from before the snapshot.
+	s.scheduler.Advance(3 * s.settings.reportInterval)
 	return undo
+}
+
+// delayRepairUntilReported keeps detectRepair from reading a report that the restored process of m has made before its interruption.
+func (s *simulation) delayRepairUntilReported(m *machine, process *endpoint, earlier continuity.Interruptions) {
+	s.isRestoreUnreported = true
+	isInterrupted := m.endpoint != process || m.monitor.Observe().Interruptions != earlier
+	s.scheduler.After(3*s.settings.reportInterval, func() {
+		if s.isRestoreUnreported = false; !isInterrupted {
+			s.delayRepairUntilReported(m, process, earlier)
+		}
+	})
 }
 
 // isClockKnownToAll reports whether the process of each other machine could show the process of m that it has lost time.

@@ -105,8 +105,9 @@ type simulation struct {
 	isDraining        bool
 	recoverCommand    *recoverCommand // The latest, or nil.
 	// damaged is the last machine that was lost for good or got an empty or old disk, or nil.
-	damaged    *machine
-	isRepaired bool // The loss of damaged no longer counts against any group.
+	damaged             *machine
+	isRepaired          bool // The loss of damaged no longer counts against any group.
+	isRestoreUnreported bool // See delayRepairUntilReported.
 	// hasDamagedSeveralReplicas means that tables of several replicas of one group were made unreadable.
 	hasDamagedSeveralReplicas bool
 }
