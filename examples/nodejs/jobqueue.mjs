@@ -49,6 +49,13 @@ function encodeUint32(value) {
   return bytes;
 }
 
+/** Returns 0n for 0n, and otherwise the nearest time that Go can represent. */
+function clampTime(time) {
+  const maxTime = 2n ** 63n - 1n;
+  if (time < 0n) return 1n;
+  return time > maxTime ? maxTime : time;
+}
+
 function encodeTime(time) {
   const bytes = Buffer.alloc(8);
   bytes.writeBigUInt64BE(time);
@@ -128,7 +135,7 @@ export class Queue {
 
   /** Stores a ready job with a random ID in partition 0, which every count covers, and returns it. */
   async enqueueJob(payload, { readyAt = 0n, deadline = 0n, maxAttempts = 0 } = {}) {
-    readyAt ||= readClock();
+    [readyAt, deadline] = [clampTime(readyAt) || readClock(), clampTime(deadline)];
     const [id, tenant] = [randomBytes(idSize), Buffer.from(this.#tenant)];
     const job = { id, state: State.ready, attempt: 0, maxAttempts, readyAt, deadline, endedAt: 0n, tenant, payload };
     const record = buildPut(this.#encodeJobKey(id), encodeJob(job), { expectAbsent: true });
@@ -177,7 +184,7 @@ export class Queue {
   /** Makes the job ready after delayMs, or dead if it cannot run then, or throws LeaseLostError. */
   async retryJob(lease, delayMs) {
     const now = readClock();
-    const readyAt = now + convertToNanoseconds(delayMs);
+    const readyAt = clampTime(now + convertToNanoseconds(delayMs));
     // A dead job gets readyAt too, which applies if the release of an earlier claim revives it.
     await this.#endAttempt(lease, (job) => requeueOrExpire({ ...job, readyAt }, readyAt, now));
   }

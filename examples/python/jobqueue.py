@@ -107,6 +107,11 @@ def decode_values(read):
     return [base64.b64decode(entry.get("valueBytes", "")) for entry in read["entries"]]
 
 
+def clamp_time(nanoseconds):
+    """Returns 0 for 0, and otherwise the nearest time that Go can represent."""
+    return nanoseconds and min(max(nanoseconds, 1), 2**63 - 1)
+
+
 def encode_time(nanoseconds):
     return nanoseconds.to_bytes(8, "big")
 
@@ -159,7 +164,7 @@ class Queue:
 
     def enqueue_job(self, payload, ready_at=0, deadline=0, max_attempts=0):
         """Stores a ready job with a random ID in partition 0, which every count covers, and returns it."""
-        job = Job(os.urandom(ID_SIZE), READY, 0, max_attempts, ready_at or time.time_ns(), deadline, 0, self._tenant, payload)
+        job = Job(os.urandom(ID_SIZE), READY, 0, max_attempts, clamp_time(ready_at) or time.time_ns(), clamp_time(deadline), 0, self._tenant, payload)
         record = build_put(self._encode_job_key(job.id), encode_job(job), expectAbsent=True)
         self._gateway.commit_writes([record, *self._build_insertion(READY, job.ready_at, job.id, 0, len(payload))])
         return job
@@ -201,7 +206,7 @@ class Queue:
     def retry_job(self, lease, delay_seconds):
         """Makes the job ready after delay_seconds, or dead if it cannot run then, or raises LeaseLostError."""
         now = time.time_ns()
-        ready_at = now + int(delay_seconds * 1e9)
+        ready_at = clamp_time(now + int(delay_seconds * 1e9))
         # A dead job gets ready_at too, which applies if the release of an earlier claim revives it.
         self._end_attempt(lease, lambda job: requeue_or_expire(replace(job, ready_at=ready_at), ready_at, now))
 

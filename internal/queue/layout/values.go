@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -94,7 +95,7 @@ func appendTime(buffer []byte, t time.Time) []byte {
 
 func decodeTime(data []byte) time.Time {
 	if nanoseconds := binary.BigEndian.Uint64(data); nanoseconds != 0 {
-		return time.Unix(0, int64(nanoseconds))
+		return time.Unix(0, int64(min(nanoseconds, math.MaxInt64)))
 	}
 	return time.Time{}
 }
