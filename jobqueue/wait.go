@@ -15,12 +15,16 @@ import (
 // claimGracePeriod lets a claim, or its release, finish after its caller's context has ended.
 const claimGracePeriod = time.Second
 
+// After each refusal in a row, the bound of a worker's random pause doubles, from repeatDelay to maxOverloadPause.
+const maxOverloadPause = 8 * repeatDelay
+
 // WaitAndClaim blocks until it has leased 1 to limit due jobs of tenant, from any one of its partitions,
 // in a transaction of its own. It expires the overdue jobs that it meets, and does not return them.
 // At least half of LeaseDuration remains of each returned lease: it renews them after a slow commit.
 //
 // An enqueue, or the ReadyAt of a delayed job, wakes one waiting worker per job. The waiting workers
-// of a client share one long poll per shard, and run no transactions.
+// of a client share one long poll per shard, and run no transactions. A worker whose claim or watch is refused as
+// overloaded tries both again every few seconds.
 //
 // When ctx ends, a claim in progress gets one more second and may still succeed. A claim that commits but is not
 // returned, because it was slow or met an outage, is no attempt: it is undone in the background while client is open.
@@ -36,7 +40,7 @@ func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant
 	q.startRefresh(client, tenant)
 	call := &claimCall{queue: q, client: client}
 	partition := rand.IntN(q.countKnownPartitions(client, tenant))
-	for {
+	for pauseBound := repeatDelay; ; {
 		claimed, err := call.commitClaim(graceCtx, tenant, partition, limit)
 		if claimed = call.renewAgedLeases(graceCtx, claimed); len(claimed) > 0 {
 			return claimed, nil
@@ -45,6 +49,15 @@ func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant
 			err = errors.Join(ctx.Err(), err)
 		} else if err = ctx.Err(); err == nil {
 			partition, err = q.waitForJob(ctx, client, tenant)
+		}
+		if errors.Is(err, primakv.ErrOverloaded) && ctx.Err() == nil {
+			select {
+			case <-time.After(rand.N(pauseBound)):
+			case <-ctx.Done():
+			}
+			pauseBound, partition, err = min(2*pauseBound, maxOverloadPause), rand.IntN(q.countKnownPartitions(client, tenant)), ctx.Err()
+		} else {
+			pauseBound = repeatDelay
 		}
 		if err != nil {
 			if ctx.Err() != nil { // The caller may close client next.
