@@ -42,6 +42,7 @@ func (s *Store) reclaimMemory() {
 	if s.reclaimCredit < s.budget.blockSize {
 		return
 	}
+	defer s.cache.compactSlots()
 	for s.reportUsage(); s.reclaimCredit > 0; s.reportUsage() {
 		examinedBytes := s.reclaimSegment()
 		if examinedBytes == 0 {
