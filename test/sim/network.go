@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -44,6 +45,7 @@ type endpoint struct {
 	receiver rpc.Receiver
 	// overloadCount is positive while the nodes keep the requests of this process in their queues.
 	overloadCount int
+	nodeID        uint32 // From the first health probe of the process, which precedes any message that it relays.
 }
 
 // attach starts a process at address, in place of the dead one that had it.
@@ -94,7 +96,14 @@ func (e *endpoint) SendRequest(address string, request *wire.Request) {
 }
 
 func (e *endpoint) SendRaft(address string, message *wire.RaftMessage) {
-	e.network.observer.countRaftMessage(e.address, message)
+	senderID := keyspace.GetNodeID(message.From)
+	if message.Probe != nil {
+		e.nodeID = senderID
+	}
+	// A relayed message was counted at its origin, and does not make its relay a leader.
+	if e.nodeID == 0 || e.nodeID == senderID {
+		e.network.observer.countRaftMessage(e.address, message)
+	}
 	e.sendFrame(address, &wire.Frame{RaftMessages: []*wire.RaftMessage{message}})
 }
 
