@@ -35,7 +35,7 @@ A key or value in double quotes can hold spaces and the escapes of Go strings, s
 \x00. Blank lines and lines that start with # are ignored.
 
 A script that starts with the line "begin" must end with the line "commit", so that truncated input
-changes nothing.
+changes nothing. Only such a script may have no operation.
 
 Nothing runs unless every line is valid. A conflict is retried until --timeout. After the commit, each
 get prints one line: the value, quoted if it is not printable, or an empty line if the key is absent.`,

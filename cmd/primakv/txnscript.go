@@ -59,6 +59,10 @@ func parseScript(script string, encoding encoding) ([]operation, error) {
 	if parser.hasBegin && !parser.hasCommit {
 		return nil, newUsageError("line %d: the input ends without commit, although it starts with begin; nothing was changed", lineNumber)
 	}
+	// A writer that dies before it has flushed its output leaves no line.
+	if !parser.hasBegin && len(parser.operations) == 0 {
+		return nil, newUsageError("the input has no operation; enclose a script that may be empty in begin and commit")
+	}
 	return parser.operations, nil
 }
 

@@ -83,7 +83,8 @@ func testTxn(t *testing.T, cli cli) {
 
 	require.JSONEq(t, `{"committed":true,"reads":[{"key":"txn/a","value":"two words","found":true},{"key":"txn/a","found":false}]}`,
 		cli.withInput("get txn/a\ndelete txn/a\nget txn/a\n").requireSuccess("txn", "--json"))
-	require.Empty(t, cli.withInput("").requireSuccess("txn"))
+	require.Empty(t, cli.withInput("begin\ncommit\n").requireSuccess("txn"))
+	cli.withInput("").requireFailure(2, "the input has no operation", "txn")
 }
 
 func testRefusedTxn(t *testing.T, cli cli) {
