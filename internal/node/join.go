@@ -80,7 +80,11 @@ func (n *Node) listJoinPeers() []string {
 
 func (n *Node) probePeer(address string) {
 	n.router.CallNode(address, newProbe(n.config.Address), joinTimeout, func(response *wire.Response) {
-		switch peer := response.GetAdmin().GetProbe(); {
+		peer := response.GetAdmin().GetProbe()
+		if peer != nil && peer.Address != address && peer.Phase <= wire.InitPhase_PHASE_PREPARED {
+			n.scheduleRedial(address)
+		}
+		switch {
 		case !n.canJoin():
 		case peer.GetProcessId() == n.getProcessID() && slices.Contains(n.listJoinPeers(), address):
 			n.joiner.ownAliases = append(n.joiner.ownAliases, address)
@@ -88,6 +92,7 @@ func (n *Node) probePeer(address string) {
 		case n.isPreparedFor(peer.ClusterId):
 			n.activate()
 		case peer.Phase == wire.InitPhase_PHASE_INITIALIZED:
+			n.joiner.ownAliases = slices.DeleteFunc(n.joiner.ownAliases, func(alias string) bool { return alias == address })
 			if !slices.Contains(n.config.Join, address) {
 				n.joiner.announcer = address
 			}
@@ -96,6 +101,23 @@ func (n *Node) probePeer(address string) {
 			}
 		}
 	})
+}
+
+// redialer is a Config.Sender that keeps connections, such as transport.Pool.
+type redialer interface {
+	Redial(address string)
+}
+
+// scheduleRedial lets a later poll of address, an alias that has led to an empty node, reach another node behind it. It closes the
+// connection between two polls and outside an attempt to join, whose probes would fail.
+func (n *Node) scheduleRedial(address string) {
+	if sender, ok := n.config.Sender.(redialer); ok {
+		n.loop.After(maxPollDelay/2, func() {
+			if n.canJoin() && !n.joiner.isJoining {
+				sender.Redial(address)
+			}
+		})
+	}
 }
 
 // beginJoin makes one attempt to join, after a peer has turned out to be initialized.

@@ -64,6 +64,7 @@ type upgradedSocket struct {
 func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error) {
 	targets, err := lookUpAddress(c.ctx, p.config.Resolver, address)
 	close(c.lookupEnded)
+	targets = p.rotateTargets(address, targets)
 	if address == p.config.Name && p.config.ListenAddress != "" {
 		// It comes last, so that a process with a copied address still reaches the node that owns it.
 		targets = append(targets, p.config.ListenAddress)

@@ -68,7 +68,9 @@ type Pool struct {
 	mutex      sync.Mutex
 	backoffs   map[string]redialBackoff                 // For the addresses whose latest connection has ended.
 	mismatches map[string]*clusterversion.MismatchError // See GetVersionMismatch.
-	isClosed   bool
+	// redialCounts holds the number of connections to each address that Redial has closed.
+	redialCounts map[string]int
+	isClosed     bool
 }
 
 var _ rpc.Sender = (*Pool)(nil)
@@ -82,6 +84,7 @@ func NewPool(config PoolConfig) *Pool {
 	ctx, abortAll := context.WithCancelCause(context.Background())
 	p := &Pool{config: config, ctx: ctx, abortAll: abortAll, backoffs: map[string]redialBackoff{}}
 	p.mismatches = map[string]*clusterversion.MismatchError{}
+	p.redialCounts = map[string]int{}
 	p.connections.Store(&connectionMap{})
 	p.sharedConnections.Store(&connectionMap{})
 	return p
