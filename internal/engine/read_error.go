@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -48,6 +49,11 @@ func wrapReadError(err error, path string, offset int64, size int) error {
 
 // Open returns a table whose failed reads are readErrors, and whose reads verify the checksums of blocks.
 func (f checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	// Pebble cannot open with a damaged options file, and rewrites it at each opening. It reads from it only the log directory and
+	// the names of the comparer and the merger, which the engine never changes.
+	if strings.HasPrefix(filepath.Base(path), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
 	if filepath.Ext(path) != tableExtension {
 		return f.FS.Open(path, options...)
 	}
