@@ -86,20 +86,10 @@ func (r *replica) advanceLogStart(end wal.Position) {
 	checkpointIndex := s.checkpoint.AppliedIndex
 	switch {
 	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, min(r.checkpointAge, r.worker.host.getLogRetention())):
-	case r.needsRepair() || r.machine.hasSkipped():
+	case r.needsRepair() || r.machine.hasSkipped() || s.commit == checkpointIndex && s.commit < s.lastIndex():
 		r.copyLogIfDue(end)
-	case s.commit == checkpointIndex && s.commit < s.lastIndex():
-		r.rewriteUncommittedEntries()
 	case r.mayCheckpoint():
 		r.startCheckpoint()
-	}
-}
-
-// rewriteUncommittedEntries copies the uncommitted entries to the end of the write-ahead log, so
-// that a group without a quorum does not make the log of the whole node grow without bound.
-func (r *replica) rewriteUncommittedEntries() {
-	if !r.lastWrite.isPending() {
-		r.copyLogSuffix(r.store.commit+1, nil)
 	}
 }
 

@@ -37,19 +37,20 @@ const minQueueBudget = 16 << 20
 // Host holds the replicas of one node. Its methods may be called from any goroutine, and their
 // done callbacks run on one of its loops.
 type Host struct {
-	config        Config
-	electionTicks int
-	workers       []*worker
-	loopIndexes   []int // Indexed by group. Immutable: a replica stays on its loop until a restart.
-	releaser      *logReleaser
-	health        *health.Monitor
-	queueBudget   *loadcontrol.QueueBudget
-	appendBudget  appendBudget
-	applyBudget   entryBudget
-	sendBudget    entryBudget
-	replicaCount  atomic.Int64
-	copiedBytes   atomic.Int64  // Of the log records that log_copy.go has written.
-	lastSpace     atomic.Uint32 // The highest space ID that the engine or the log mentions.
+	config            Config
+	electionTicks     int
+	workers           []*worker
+	loopIndexes       []int // Indexed by group. Immutable: a replica stays on its loop until a restart.
+	releaser          *logReleaser
+	health            *health.Monitor
+	queueBudget       *loadcontrol.QueueBudget
+	appendBudget      appendBudget
+	applyBudget       entryBudget
+	sendBudget        entryBudget
+	replicaCount      atomic.Int64
+	copiedBytes       atomic.Int64  // Of the log records that log_copy.go has written.
+	unsyncedCopyBytes atomic.Int64  // The part of copiedBytes that the free disk space may not yet show.
+	lastSpace         atomic.Uint32 // The highest space ID that the engine or the log mentions.
 
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
 

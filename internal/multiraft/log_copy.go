@@ -5,20 +5,21 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/wal"
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// A replica that can take no checkpoint copies its entries to the end of the write-ahead log, so that the records
-// of the node's other replicas can be released. It writes the committed entries in chunks, one per sync, and
-// then the suffix of its log. It depends on the original records until that suffix is durable.
+// A replica that can take no checkpoint, because it is damaged or its group commits nothing, copies its entries to the
+// end of the write-ahead log, so that the records of the node's other replicas can be released. It writes the committed
+// entries in chunks, one per sync, and then the suffix of its log. It depends on the original records until that suffix is durable.
 //
 // Any other record ends at the replica's last entry. A chunk ends below its commit index, by which replay recognizes it.
 
 // chunksPerRetention makes a chunk, which occupies memory and the loop, a small part of the log retention.
 const chunksPerRetention = 256
 
-// logCopy tracks the copies of a damaged replica's entries.
+// logCopy tracks the copies of a replica's entries.
 type logCopy struct {
 	isRunning bool
 	// nextTraffic is the result of measureLogTraffic from which the next copy is due.
@@ -36,10 +37,20 @@ func (h *Host) measureLogTraffic(end wal.Position) int64 { return int64(end) - h
 
 func (r *replica) copyLogIfDue(end wal.Position) {
 	state := &r.damage.logCopy
-	if !state.isRunning && !r.lastWrite.isPending() && r.worker.host.measureLogTraffic(end) >= state.nextTraffic {
+	if !state.isRunning && !r.lastWrite.isPending() && r.worker.host.measureLogTraffic(end) >= state.nextTraffic && r.hasRoomForLogCopy() {
 		state.isRunning = true
 		r.copyNextChunk(r.store.checkpoint.AppliedIndex+1, nil, 0)
 	}
+}
+
+// hasRoomForLogCopy reports whether the disk holds the uncommitted entries again, beside the copies of other replicas.
+// A copy that ran out of space would block the votes with which the groups resume.
+func (r *replica) hasRoomForLogCopy() bool {
+	s, size := r.store, int64(0)
+	for index := s.commit + 1; index <= s.lastIndex(); index++ {
+		size += int64(s.locate(index).dataSize)
+	}
+	return diskspace.HasRoomForCheckpoint(r.worker.config.GetDiskSpace(), size, r.worker.host.unsyncedCopyBytes.Load())
 }
 
 // copyNextChunk continues at firstIndex a copy that has written chunks, of size bytes together.
@@ -52,6 +63,8 @@ func (r *replica) copyNextChunk(firstIndex uint64, chunks []copiedChunk, size in
 	if firstIndex >= s.commit {
 		suffixSize := r.copyLogSuffix(firstIndex, chunks)
 		host.copiedBytes.Add(suffixSize)
+		host.unsyncedCopyBytes.Add(suffixSize)
+		r.lastWrite.callbacks = append(r.lastWrite.callbacks, func() { host.unsyncedCopyBytes.Add(-suffixSize) })
 		// A copy writes no more than the node writes between two copies.
 		*state = logCopy{nextTraffic: host.measureLogTraffic(r.worker.config.Log.End()) + max(size+suffixSize, r.checkpointAge)}
 		return
