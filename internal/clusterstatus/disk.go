@@ -18,6 +18,9 @@ func listDiskProblems(nodes []*wire.NodeStatus) (problems []*wire.Problem) {
 		if level == diskspace.Exhausted {
 			action = "add disk space, or end the backup or long transaction that retains old versions"
 		}
+		if size := node.Disk.DamagedBytes; size > 0 {
+			action = fmt.Sprintf("once every group serves, delete damaged-* (%s) from its data directory; or %s", diskspace.FormatSize(size), action)
+		}
 		problems = append(problems, &wire.Problem{
 			Description: fmt.Sprintf("node %d at %s %s; %s", node.Id, node.Address, diskspace.DescribeSpace(node.Disk), diskspace.DescribeEffect(level)),
 			Action:      action,

@@ -26,6 +26,12 @@ const (
 	temporaryMargin = 6 * mebibyte
 
 	maxSmallCheckpointSize = 64 << 10
+	maxWorkingBallast      = 1 << 30
+	// minLockLimit is the limit of a node with the minimum of memory.
+	minLockLimit = 16 * mebibyte
+
+	// MaxLogRetention is the most bytes of log after which every replica takes a checkpoint.
+	MaxLogRetention = 1 << 30
 )
 
 // Level classifies free space, in descending order.
@@ -45,10 +51,15 @@ const (
 	Exhausted
 )
 
-// ComputeReserve returns the reserve of a node whose files have storedBytes.
-func ComputeReserve(storedBytes int64) int64 { return min(minReserve+storedBytes/4, maxReserve) }
+// ComputeReserve returns the reserve of a node whose files have storedBytes, of which logBytes are its log, and the part of
+// the reserve that a ballast holds. The log is released only after all checkpoints, which store its content a second time.
+func ComputeReserve(storedBytes, logBytes int64) (reserveBytes, ballastBytes int64) {
+	workingBytes, checkpointBytes := min(minReserve+storedBytes/4, maxReserve), min(logBytes, MaxLogRetention)
+	return workingBytes + checkpointBytes, min(workingBytes/3, maxWorkingBallast) + checkpointBytes
+}
 
-func getFreeBytes(space *wire.DiskSpace) int64 {
+// GetFreeBytes returns math.MaxInt64 for a disk without a limit.
+func GetFreeBytes(space *wire.DiskSpace) int64 {
 	if space == nil {
 		return math.MaxInt64
 	}
@@ -57,7 +68,7 @@ func getFreeBytes(space *wire.DiskSpace) int64 {
 
 // GetLevel classifies space.
 func GetLevel(space *wire.DiskSpace) Level {
-	switch free, reserve := getFreeBytes(space), space.GetReserveBytes(); {
+	switch free, reserve := GetFreeBytes(space), space.GetReserveBytes(); {
 	case free < minFreeBytes:
 		return Exhausted
 	case free < reserve/3*2:
@@ -76,30 +87,39 @@ func GetGrowthAllowance(maxKeySize int) uint32 { return uint32(4 * (maxKeySize +
 
 // HasRoomFor reports whether a compaction or a snapshot may write size more bytes.
 func HasRoomFor(space *wire.DiskSpace, size int64) bool {
-	return getFreeBytes(space)-size >= temporaryMargin
+	return GetFreeBytes(space)-size >= temporaryMargin
 }
 
 // HasRoomForCheckpoint reports whether a checkpoint of size bytes may start beside others of pendingSize bytes. One that
 // ran out of space would block the node for good, because only a later checkpoint deletes expired versions. For the same
 // reason, a small one may always start.
 func HasRoomForCheckpoint(space *wire.DiskSpace, size, pendingSize int64) bool {
-	return size <= maxSmallCheckpointSize || getFreeBytes(space)-size-pendingSize >= minFreeBytes/2
+	return size <= maxSmallCheckpointSize || HasRoomForBufferedWrites(space, size+pendingSize)
+}
+
+// HasRoomForBufferedWrites reports whether size bytes fit beside the finished checkpoints that are still in memtables.
+func HasRoomForBufferedWrites(space *wire.DiskSpace, size int64) bool {
+	return GetFreeBytes(space)-GetUnflushedLimit(space)-size >= minFreeBytes/2
 }
 
 // Buffered writes reach the disk after their admission. The following limits keep them a fraction of the free space.
 
 // GetLogLimit returns the most bytes of log that a node retains for its own restart.
-func GetLogLimit(space *wire.DiskSpace) int64 { return max(getFreeBytes(space)/8, mebibyte) }
+func GetLogLimit(space *wire.DiskSpace) int64 { return max(GetFreeBytes(space)/8, mebibyte) }
 
 // GetSegmentLimit returns the largest size of a log segment, in bytes.
-func GetSegmentLimit(space *wire.DiskSpace) int64 { return max(getFreeBytes(space)/64, mebibyte/2) }
+func GetSegmentLimit(space *wire.DiskSpace) int64 { return max(GetFreeBytes(space)/64, mebibyte/2) }
 
 // GetUnflushedLimit returns the most bytes that the engine holds only in its memtables.
-func GetUnflushedLimit(space *wire.DiskSpace) int64 { return max(getFreeBytes(space)/8, mebibyte) }
+func GetUnflushedLimit(space *wire.DiskSpace) int64 { return max(GetFreeBytes(space)/8, mebibyte) }
 
 // GetVersionLimit returns the most bytes of versions that a node holds in memory. It covers the cached values,
 // because their deletion moves them to the undo log, which a checkpoint stores.
-func GetVersionLimit(space *wire.DiskSpace) int64 { return max(getFreeBytes(space)/4, 4*mebibyte) }
+func GetVersionLimit(space *wire.DiskSpace) int64 { return max(GetFreeBytes(space)/4, 4*mebibyte) }
+
+// GetLockLimit returns the most bytes of prewrites that are admitted and undecided. No measurement includes them yet, and
+// each of them is stored in the log, and up to twice more by checkpoints.
+func GetLockLimit(space *wire.DiskSpace) int64 { return max(GetFreeBytes(space)/16, minLockLimit) }
 
 // FormatSize formats size bytes with a binary unit and at most one decimal.
 func FormatSize(size int64) string {

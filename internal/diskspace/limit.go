@@ -21,6 +21,8 @@ type ReplicaDisk struct {
 	Space        *wire.DiskSpace
 	ReplicaCount int  // Of the node. They have equal shares of its write rate.
 	IsBlocked    bool // The node makes no progress, so no refusal frees its space.
+	// IsRequired means that the replica accepts entries even if it is exhausted, because the shard cannot yet do without it.
+	IsRequired bool
 }
 
 func (d ReplicaDisk) String() string {
@@ -58,8 +60,8 @@ func FindLimitingDisk(disks []ReplicaDisk, memberCount int) (limiting ReplicaDis
 	for _, disk := range disks {
 		level := GetLevel(disk.Space)
 		// A replica that cannot even compact gains nothing from a pause, and needs the others to delete data.
-		isStuck := !HasRoomFor(disk.Space, 0) && hasQuorumAbove(Exhausted, disks, memberCount)
-		if level == Ample || isStuck || toleratesFailure && (level == Exhausted || disk.IsBlocked) {
+		isStuck := !toleratesFailure && !HasRoomFor(disk.Space, 0) && hasQuorumAbove(Exhausted, disks, memberCount)
+		if level == Ample || isStuck || toleratesFailure && (level == Exhausted && !disk.IsRequired || disk.IsBlocked) {
 			continue
 		}
 		if limiting.Space == nil ||

@@ -65,7 +65,7 @@ type Pebble struct {
 	damageSet
 
 	config        PebbleConfig
-	diskSize      int64 // In bytes, at opening. It is 0 without a Volume.
+	diskSize      int64 // The capacity of the Volume at opening, in bytes. It is 0 without a limit.
 	db            *pebble.DB
 	scheduler     *compactionScheduler
 	readerOptions sstable.ReaderOptions
@@ -113,7 +113,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	configureAllocatorOnce()
 	p := &Pebble{config: config, pooledBatches: make(chan *pebble.Batch, maxPooledBatchCount), openReaders: map[io.Closer]struct{}{}}
 	if config.Volume != nil {
-		p.diskSize = config.Volume.GetSpace().TotalBytes
+		p.diskSize = config.Volume.GetCapacity()
 	}
 	p.reservations = semaphore.NewWeighted(p.getReservationLimit())
 	p.flushSyncs = newFlushSyncs()

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -75,7 +76,8 @@ type assessment struct {
 	conditions         map[uint32]wire.HealthCondition // By node ID.
 	roundTrips         map[uint32]time.Duration        // By the node ID of each reachable peer.
 	diskSpaces         map[uint32]*wire.DiskSpace      // By the node ID of each peer that has answered within windowLength ticks.
-	silentTicks        map[uint32]int                  // By the node ID of each unreachable peer.
+	leastDiskSpace     *wire.DiskSpace
+	silentTicks        map[uint32]int // By the node ID of each unreachable peer.
 	peersWithoutOracle []uint32
 	isStorageHung      bool
 }
@@ -142,6 +144,10 @@ func (m *Monitor) GetPeerDiskSpace(nodeID uint32) *wire.DiskSpace {
 	return m.assessment.Load().diskSpaces[nodeID]
 }
 
+// GetLeastPeerDiskSpace returns the result of GetPeerDiskSpace with the fewest free bytes, or nil. It omits exhausted disks, whose
+// shards admit no prewrite or continue without them. It may be called from any goroutine.
+func (m *Monitor) GetLeastPeerDiskSpace() *wire.DiskSpace { return m.assessment.Load().leastDiskSpace }
+
 // GetSilentTicks returns the ticks since an unreachable peer last answered, and 0 for any other nodeID. It may be called from any goroutine.
 func (m *Monitor) GetSilentTicks(nodeID uint32) int { return m.assessment.Load().silentTicks[nodeID] }
 
@@ -169,7 +175,11 @@ func (m *Monitor) Tick() {
 			next.silentTicks[p.nodeID] = p.unansweredTicks
 		}
 		if p.unansweredTicks <= windowLength {
-			next.diskSpaces[p.nodeID] = p.report.GetDisk()
+			space := p.report.GetDisk()
+			next.diskSpaces[p.nodeID] = space
+			if diskspace.GetLevel(space) < diskspace.Exhausted && diskspace.GetFreeBytes(space) < diskspace.GetFreeBytes(next.leastDiskSpace) {
+				next.leastDiskSpace = space
+			}
 		}
 		if p.report.GetLacksOracle() {
 			next.peersWithoutOracle = append(next.peersWithoutOracle, p.nodeID)

@@ -35,6 +35,10 @@ const (
 
 // Budget is shared by the replicas of a node. It is safe for concurrent use.
 type Budget struct {
+	// GetDiskLimit returns the bytes to which free disk space lowers limit for new prewrites. It may be replaced before the
+	// first use. A waiter needs no wakeup when it rises, because it waits only while there is a reservation to release.
+	GetDiskLimit func() int64
+
 	limit         int64
 	smallUsage    atomic.Int64
 	residentUsage atomic.Int64 // largeUsage minus storedUsage.
@@ -87,9 +91,11 @@ func New(limit int64) *Budget {
 	return &Budget{
 		limit: limit, usageByTxn: txnUsages{}, txnUsagesByShare: map[Share]txnUsages{},
 		smallUsageByShare: map[Share]int64{}, largeUsageByShare: map[Share]int64{},
-		shareGrants: map[keyspace.Timestamp]*Reservation{},
+		shareGrants: map[keyspace.Timestamp]*Reservation{}, GetDiskLimit: func() int64 { return limit },
 	}
 }
+
+func (b *Budget) getLimit() int64 { return min(b.limit, b.GetDiskLimit()) }
 
 // AddSmallUsage adds deltas, in bytes and possibly negative, to the locks of small prewrites.
 func (b *Budget) AddSmallUsage(deltas map[Share]int) {
@@ -103,7 +109,7 @@ func (b *Budget) AddSmallUsage(deltas map[Share]int) {
 
 // AdmitsSmall reports whether a prewrite below MinLargeSize may be proposed.
 func (b *Budget) AdmitsSmall(share Share) bool {
-	if b.smallUsage.Load() < b.limit {
+	if b.smallUsage.Load() < b.getLimit() {
 		return true
 	}
 	b.mutex.Lock()
@@ -111,7 +117,7 @@ func (b *Budget) AdmitsSmall(share Share) bool {
 	return b.smallUsageByShare[share] < b.getShareSize(share)
 }
 
-func (b *Budget) getShareSize(share Share) int64 { return b.limit / int64(share.ShardCount) }
+func (b *Budget) getShareSize(share Share) int64 { return b.getLimit() / int64(share.ShardCount) }
 
 // IsOverfull reports that Charge has taken the memory of the large locks further above the limit than Reserve would.
 // ignoredSize bytes of that memory do not count.
@@ -275,7 +281,7 @@ func (b *Budget) grantWaitersFromShare(share Share) {
 
 // needsShare reports whether r fits its Share, and might otherwise have to wait or to overdraw the limit.
 func (b *Budget) needsShare(r *Reservation) bool {
-	isContended := len(b.waiters) > 0 || b.isTransitFull() || b.largeUsage+r.size > b.limit
+	isContended := len(b.waiters) > 0 || b.isTransitFull() || b.largeUsage+r.size > b.getLimit()
 	return isContended && b.largeUsageByShare[r.share]+r.size <= b.getShareSize(r.share)
 }
 
@@ -295,12 +301,12 @@ func (b *Budget) grantFromShare(r *Reservation) {
 
 func (b *Budget) tryGrant(r *Reservation) bool {
 	usage := b.largeUsage
-	if usage+r.size > b.limit && b.storedUsage > 0 && b.isAmongOldestOfShare(r) {
+	if usage+r.size > b.getLimit() && b.storedUsage > 0 && b.isAmongOldestOfShare(r) {
 		usage -= b.storedUsage
 	}
 	switch {
-	case usage+r.size <= b.limit, r.startTS == b.overdraftTS:
-	case (b.overdraftTS == 0 || b.mayTakeOverOverdraft(r, usage)) && usage < b.limit+maxOverdraftSize:
+	case usage+r.size <= b.getLimit(), r.startTS == b.overdraftTS:
+	case (b.overdraftTS == 0 || b.mayTakeOverOverdraft(r, usage)) && usage < b.getLimit()+maxOverdraftSize:
 		b.overdraftTS = r.startTS
 	case b.mayUseSecondOverdraft(r):
 		b.secondOverdraftTS = r.startTS
@@ -315,7 +321,7 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 // are up to three times keyspace.MaxTxnSize, and must fit maxOverdraftSize: the leaders on all nodes grant concurrently,
 // and a follower has no memory for two such prewrites from each. After a stall, r may use the second overdraft.
 func (b *Budget) mayTakeOverOverdraft(r *Reservation, usage int64) bool {
-	return r.startTS < b.overdraftTS && (r.size <= keyspace.MaxTxnSize || usage+r.size <= b.limit+maxOverdraftSize)
+	return r.startTS < b.overdraftTS && (r.size <= keyspace.MaxTxnSize || usage+r.size <= b.getLimit()+maxOverdraftSize)
 }
 
 func (b *Budget) beginTransit(r *Reservation) {
@@ -336,7 +342,7 @@ func (b *Budget) endTransit(r *Reservation) {
 }
 
 func (b *Budget) isTransitFull() bool {
-	return b.transitUsage > heaplimit.ScaleLimit(max(b.limit/4, minTransitLimit))
+	return b.transitUsage > heaplimit.ScaleLimit(max(b.getLimit()/4, minTransitLimit))
 }
 
 func (b *Budget) grant(r *Reservation) {

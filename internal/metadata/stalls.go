@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -12,11 +13,14 @@ import (
 // tolerate no further failure, so it is replaced like a node that is down.
 
 // trackStalls adds elapsed to the stall time of each live node that has stalled in all of groups in which it is a
-// voter, and resets that of the others.
+// voter, or that lags in one of them for lack of disk space, and resets that of the others.
 func (l *leader) trackStalls(groups []*wire.GroupStatus, elapsed time.Duration) {
-	isStalled, hasProgress := map[uint32]bool{}, map[uint32]bool{}
+	isStalled, hasProgress, isLagging := map[uint32]bool{}, map[uint32]bool{}, map[uint32]bool{}
 	for _, group := range groups {
 		groupLeader := clusterstatus.GetLeader(group)
+		for _, nodeID := range groupLeader.GetLaggingNodeIds() {
+			isLagging[nodeID] = true
+		}
 		for _, nodeID := range groupLeader.GetVoterNodeIds() {
 			if slices.Contains(groupLeader.StalledVoterNodeIds, nodeID) {
 				isStalled[nodeID] = true
@@ -26,7 +30,9 @@ func (l *leader) trackStalls(groups []*wire.GroupStatus, elapsed time.Duration) 
 		}
 	}
 	for _, node := range l.latestMap.Nodes {
-		if record := &l.nodes[node.Id-1]; isStalled[node.Id] && !hasProgress[node.Id] && l.isLive(node.Id) {
+		record := &l.nodes[node.Id-1]
+		lacksSpace := isLagging[node.Id] && diskspace.GetLevel(record.report.GetDisk()) == diskspace.Exhausted
+		if (isStalled[node.Id] && !hasProgress[node.Id] || lacksSpace) && l.isLive(node.Id) {
 			record.stallTime += elapsed
 		} else {
 			record.stallTime = 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/continuity"
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/health"
@@ -95,7 +96,7 @@ func (c Config) withDefaults() Config {
 	t.HeartbeatInterval = cmp.Or(t.HeartbeatInterval, 100*time.Millisecond)
 	t.ElectionTimeout = cmp.Or(t.ElectionTimeout, 7*t.HeartbeatInterval)
 	t.LeaderTransferDelay = cmp.Or(t.LeaderTransferDelay, 20*t.HeartbeatInterval)
-	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, min(c.MemoryLimit, 1<<30))
+	t.LogRetentionBytes = cmp.Or(t.LogRetentionBytes, min(c.MemoryLimit, diskspace.MaxLogRetention))
 	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, int(c.MemoryLimit/256))
 	t.ApplyBurstBytes = cmp.Or(t.ApplyBurstBytes, 128<<10)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 32<<10)

@@ -57,7 +57,7 @@ func (r *replica) shouldDemote(p *peer) bool {
 // isUnavailable is false for a peer that is merely overloaded: a late response ends its silence too, a stall of the leader
 // counts as one tick, and a node that answers health probes is not silent.
 func (r *replica) isUnavailable(p *peer) bool {
-	return r.countSilentTicks(p) > r.countDemotionTicks(p) || p.isShuttingDown ||
+	return r.countSilentTicks(p) > r.countDemotionTicks(p) || p.isShuttingDown || r.hasFailedDisk(p.id) ||
 		p.lagTracker.ticksSinceProgress > r.worker.config.Timing.countTicks(hungVoterTimeout)
 }
 
@@ -85,7 +85,7 @@ func (r *replica) tickOutage() {
 func (r *replica) commitsWithout(excluded *peer) bool {
 	workingCount := 1 // The leader.
 	for _, p := range r.leadership.peers {
-		if p != excluded && r.isVoter(p.id) && p.isKeepingUp() {
+		if p != excluded && r.isVoter(p.id) && p.isKeepingUp() && !r.hasFailedDisk(p.id) {
 			workingCount++
 		}
 	}

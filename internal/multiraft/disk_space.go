@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/diskspace"
@@ -22,10 +23,28 @@ type DiskObserver interface {
 // groupDisks is what a replica derives from the disks of its group at each tick.
 type groupDisks struct {
 	limiting diskspace.ReplicaDisk
-	// refusesAppends means that the local disk is exhausted and that the group continues without it. Further entries would
-	// block the node in a write, after which it could not even install a smaller snapshot.
-	refusesAppends bool
-	nextWarningAt  time.Duration
+	// failedNodeIDs have an exhausted disk beside a majority that is above its reserve. The leader demotes their voters.
+	failedNodeIDs []uint32
+	nextWarningAt time.Duration
+}
+
+// hasFailedDisk reports whether the group should continue without the replica id, for lack of space.
+func (r *replica) hasFailedDisk(id uint64) bool {
+	return slices.Contains(r.disks.failedNodeIDs, keyspace.GetNodeID(id))
+}
+
+// refusesAppends reports whether further entries would needlessly block the node in a write, after which it could not even
+// install a smaller snapshot. A voter never refuses, since only the leader knows whether the other voters can commit.
+// Nor does the metadata group, which stays small, and without whose watermarks no space is freed.
+func (r *replica) refusesAppends() bool {
+	return r.hasFailedDisk(r.id) && r.isLearner(r.id) && r.group != keyspace.MetadataGroup
+}
+
+// requiresDisk reports whether the replica on nodeID leads, is needed for a commit, or may still be demoted.
+func (r *replica) requiresDisk(nodeID uint32) bool {
+	return r.leadership != nil && (nodeID == keyspace.GetNodeID(r.id) || slices.ContainsFunc(r.leadership.peers, func(p *peer) bool {
+		return keyspace.GetNodeID(p.id) == nodeID && r.isVoter(p.id) && (r.allowsDemotion() || !r.commitsWithout(p))
+	}))
 }
 
 // GetLimitingDisk implements DiskObserver.
@@ -39,22 +58,27 @@ func (h *Host) getDiskSpace(nodeID uint32) *wire.DiskSpace {
 	return h.health.GetPeerDiskSpace(nodeID)
 }
 
+// GetLeastPeerDiskSpace returns the result of health.Monitor.GetLeastPeerDiskSpace. It may be called from any goroutine.
+func (h *Host) GetLeastPeerDiskSpace() *wire.DiskSpace { return h.health.GetLeastPeerDiskSpace() }
+
 func (r *replica) tickDisks() {
-	if r.group == keyspace.MetadataGroup {
-		return // It stays small, and no space is freed without its watermarks.
-	}
 	host, nodeIDs := r.worker.host, r.getDesiredNodes()
 	disks := make([]diskspace.ReplicaDisk, 0, 4)
 	for _, nodeID := range nodeIDs {
 		if space := host.getDiskSpace(nodeID); space != nil {
 			disks = append(disks, diskspace.ReplicaDisk{
 				NodeID: nodeID, Space: space, ReplicaCount: r.worker.topology.replicaCounts[nodeID],
-				IsBlocked: host.health.GetCondition(nodeID) == wire.HealthCondition_HEALTH_BLOCKED,
+				IsBlocked: host.health.GetCondition(nodeID) == wire.HealthCondition_HEALTH_BLOCKED, IsRequired: r.requiresDisk(nodeID),
 			})
 		}
 	}
 	r.disks.limiting = diskspace.FindLimitingDisk(disks, len(nodeIDs))
-	r.disks.refusesAppends = diskspace.GetLevel(host.config.GetDiskSpace()) == diskspace.Exhausted && diskspace.HasQuorumAboveReserve(disks, len(nodeIDs))
+	r.disks.failedNodeIDs = nil
+	for _, disk := range disks {
+		if diskspace.GetLevel(disk.Space) == diskspace.Exhausted && diskspace.HasQuorumAboveReserve(disks, len(nodeIDs)) {
+			r.disks.failedNodeIDs = append(r.disks.failedNodeIDs, disk.NodeID)
+		}
+	}
 }
 
 // CheckpointSizer is a StateMachine whose checkpoints can be large.

@@ -23,6 +23,10 @@ func (r *replica) reconcile() {
 		r.resign() // The next leader removes this replica.
 		return
 	}
+	if r.hasFailedDisk(r.id) {
+		r.transferToBest(func(p *peer) bool { return p.readyTicks > 0 && r.isDesired(p.id) }) // The next leader demotes this replica.
+		return
+	}
 	r.transferToPreferred(desired[0])
 }
 
@@ -51,7 +55,7 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		}
 	}
 	for _, p := range peers {
-		if r.isLearner(p.id) && p.isKeepingUp() {
+		if r.isLearner(p.id) && p.isKeepingUp() && !r.hasFailedDisk(p.id) {
 			return raftpb.ConfChangeAddNode, p.id
 		}
 	}

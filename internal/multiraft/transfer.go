@@ -81,7 +81,7 @@ func (r *replica) transferToBest(isEligible func(*peer) bool) bool {
 	l := r.leadership
 	var successor *peer
 	for _, p := range l.peers {
-		if r.isVoter(p.id) && p.isResponsive() && p.repairIndex == 0 && isEligible(p) &&
+		if r.isVoter(p.id) && p.isResponsive() && p.repairIndex == 0 && !r.hasFailedDisk(p.id) && isEligible(p) &&
 			(successor == nil || r.getLeaderRank(p.id, 0) < r.getLeaderRank(successor.id, 0)) {
 			successor = p
 		}

@@ -36,14 +36,20 @@ func (s *Store) pinsMoreThan(limit int) bool {
 func (s *Store) NeedsCheckpoint() bool {
 	// Deletions expire in all stores at once, so these checkpoints run one at a time.
 	isCleanupDue := (s.cleanup.isDue(s.safePoint, s.maxCommitTS) || s.isStoredUndoExpired()) && s.budget.checkpointCount.Load() == 0
-	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2) || isCleanupDue)
+	return !s.isCheckpointing && (s.getUnstoredBytes() > maxUnstoredBytes || s.pinsMoreThan(s.budget.getShare()/2) && s.shouldReleaseMemory() || isCleanupDue)
 }
 
 // IsFull reports that writes should stop until a checkpoint has ended. It implies NeedsCheckpoint
 // unless one is in progress.
 func (s *Store) IsFull() bool {
-	// While a checkpoint does not fit on the disk, only the entries that raise the safe point make it smaller.
-	return s.exceedsUnstoredLimit() && (s.CanCheckpoint() || s.budget.usage.Load() > s.budget.limit)
+	return s.exceedsUnstoredLimit() && s.shouldReleaseMemory()
+}
+
+// shouldReleaseMemory is false while the configured memory holds what the disk does not. Only the entries that raise the
+// safe point then make the checkpoint smaller. Small checkpoints are no exception, since they would recur until a flush blocks.
+func (s *Store) shouldReleaseMemory() bool {
+	return s.budget.usage.Load() > s.budget.limit ||
+		diskspace.HasRoomForBufferedWrites(s.budget.GetDiskSpace(), s.estimateNewBytes()+s.budget.checkpointBytes.Load())
 }
 
 // CanCheckpoint reports whether the next checkpoint fits on the disk, beside those in progress.

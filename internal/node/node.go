@@ -132,6 +132,7 @@ func newNode(config Config) *Node {
 	}
 	n.signer.SetKey(config.ProofKey)
 	n.shardBudgets = shard.NewBudgets(cmp.Or(config.ShardMemoryLimit, shard.DefaultMemoryLimit))
+	n.shardBudgets.SetDiskLimit(n.getLockDiskLimit)
 	n.addDelegateWorker()
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router
 	n.throttle = loadcontrol.NewThrottle(n.loop)

@@ -96,11 +96,6 @@ func splitMemory(limit int64) memorySplit {
 	return split
 }
 
-// limitShardMemory lowers memorySplit.shards on a disk of diskSize bytes, whose reserve must hold the prewrites in flight.
-func limitShardMemory(limit, diskSize int64) int64 {
-	return min(limit, splitMemory(max(diskSize, MinMemoryLimit)).shards)
-}
-
 func (s *Server) getResources() monitoring.Resources {
 	resources := monitoring.Resources{MemoryLimit: s.config.MemoryLimit}
 	resources.VersionMemoryUsage, resources.VersionMemoryLimit = s.node.GetVersionMemory()

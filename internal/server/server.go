@@ -123,6 +123,7 @@ func (s *Server) startNode() error {
 	if s.store, err = s.openStore(); err != nil {
 		return err
 	}
+	s.volume.TrackLog(s.store.log.GetRetainedSize)
 	s.loops = make([]*eventloop.Runner, countEventLoops(runtime.GOMAXPROCS(0)))
 	loops := make([]eventloop.Loop, len(s.loops))
 	for index := range s.loops {
@@ -147,7 +148,7 @@ func (s *Server) startNode() error {
 		Sender:              s.network.pool,
 		MemoryLimit:         memory.node,
 		VersionMemoryLimit:  memory.versions,
-		ShardMemoryLimit:    limitShardMemory(memory.shards, s.volume.GetSpace().TotalBytes),
+		ShardMemoryLimit:    memory.shards,
 		GetDiskSpace:        s.volume.GetSpace,
 		Logger:              s.config.Logger,
 		OnFailure:           s.reportFailure,

@@ -15,6 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/durable"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/transport"
+	"github.com/primakv/primakv/internal/volume"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -22,7 +23,7 @@ const (
 	storeDirectoryName     = "store"
 	logDirectoryName       = "wal"
 	engineDirectoryName    = "engine"
-	damagedDirectoryPrefix = "damaged-"
+	damagedDirectoryPrefix = volume.DamagedDirectoryPrefix
 )
 
 // store is a node's log and engine. Neither is usable without the other, so one rename creates

@@ -37,7 +37,7 @@ func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
 	}
 	disk := l.config.Disks.GetLimitingDisk()
 	level := diskspace.GetLevel(disk.Space)
-	if level == diskspace.Ample || r.isPaced && level < diskspace.Exhausted {
+	if level == diskspace.Ample {
 		return true
 	}
 	size, allowance := measureMutations(prewrite), int(prewrite.GrowthAllowance)
@@ -55,7 +55,7 @@ func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
 		l.refuseAfterDelay(*r, rpc.Errorf(wire.ErrorCode_OVERLOADED, "writes wait until old versions expire, because %v", disk))
 		return false
 	}
-	return l.pacePrewrite(r, disk.GetWriteTime(max(size, l.measureUndo(prewrite))+prewriteDiskOverhead))
+	return r.isPaced || l.pacePrewrite(r, disk.GetWriteTime(max(size, l.measureUndo(prewrite))+prewriteDiskOverhead))
 }
 
 // pacePrewrite reports whether r, which takes writeTime of the shard's rate, may continue at once. It refuses nothing

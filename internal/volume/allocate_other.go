@@ -5,10 +5,7 @@ package volume
 import "os"
 
 // allocateRange extends file with length bytes of zeros at offset.
-func allocateRange(file *os.File, offset, length int64) (err error) {
-	zeros := make([]byte, ballastStep)
-	for end := offset + length; offset < end && err == nil; offset += ballastStep {
-		_, err = file.WriteAt(zeros[:min(end-offset, ballastStep)], offset)
-	}
+func allocateRange(file *os.File, offset, length int64) error {
+	_, err := file.WriteAt(make([]byte, length), offset)
 	return err
 }

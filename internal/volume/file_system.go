@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"math"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,8 +37,15 @@ func (v *Volume) runWithSpace(category vfs.DiskWriteCategory, size int, operatio
 		return &CompactionSpaceError{syscall.ENOSPC}
 	}
 	err := operation()
-	for v.shouldRetry(err, size, !isCompaction) {
-		err = operation()
+	if IsOutOfSpace(err) {
+		v.failingWriteCount.Add(1)
+		for v.shouldRetry(err, size, !isCompaction) {
+			err = operation()
+		}
+		if v.failingWriteCount.Add(-1) == 0 && err == nil {
+			v.hasLoggedWait.Store(false)
+		}
+		v.requestMeasurement()
 	}
 	if v.recordWrite(size); isCompaction && IsOutOfSpace(err) {
 		return &CompactionSpaceError{err}
@@ -74,12 +82,16 @@ func (f fileSystem) Remove(path string) error {
 	if diskspace.GetLevel(f.volume.GetSpace()) > diskspace.Ample {
 		defer f.volume.requestMeasurement()
 	}
-	return f.FS.Remove(path)
+	// On btrfs, a deletion needs quota too.
+	return f.volume.runWithSpace(vfs.WriteCategoryUnspecified, 0, func() error { return f.FS.Remove(path) })
 }
 
 // GetDiskUsage counts the ballast as available. Pebble limits the expansion of a compaction by the result.
 func (f fileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	space := f.volume.GetSpace()
+	if space == nil {
+		return vfs.DiskUsage{AvailBytes: math.MaxInt64, TotalBytes: math.MaxInt64}, nil
+	}
 	return vfs.DiskUsage{AvailBytes: uint64(space.FreeBytes), TotalBytes: uint64(space.TotalBytes), UsedBytes: uint64(space.TotalBytes - space.FreeBytes)}, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,9 @@ import (
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/wire"
 )
+
+// DamagedDirectoryPrefix starts the name of a store that the node no longer uses, and that therefore needs no reserve.
+const DamagedDirectoryPrefix = "damaged-"
 
 const (
 	// pollInterval bounds the time until the volume notices the writes and deletions of other programs.
@@ -39,13 +43,17 @@ type Volume struct {
 
 	space                  atomic.Pointer[wire.DiskSpace]
 	unmeasuredBytes        atomic.Int64 // Written since the last measurement.
+	storedBytes            atomic.Int64
+	failingWriteCount      atomic.Int64 // The operations that have found no space, and are being repeated.
+	getLogSize             atomic.Pointer[func() uint64]
 	hasStarted, isStopping atomic.Bool
+	hasLoggedWait          atomic.Bool // Since the last operation that was repeated with success.
 
 	mutex   sync.Mutex // Makes a change of the ballast atomic with the measurement of the free space.
 	ballast ballast
 
 	// Only measureSpace uses these.
-	storedBytes, freeBytesAtWalk int64
+	damagedBytes, freeBytesAtWalk, ballastTarget int64
 
 	wakeup, stop chan struct{}
 	poller       sync.WaitGroup
@@ -54,9 +62,15 @@ type Volume struct {
 // Open measures directory, which the caller has locked, until Close. base must be the operating system's file system or wrap it.
 func Open(base vfs.FS, directory string, logger *slog.Logger) (*Volume, error) {
 	v := &Volume{base: base, directory: directory, logger: logger, wakeup: make(chan struct{}, 1), stop: make(chan struct{})}
-	v.ballast.path = filepath.Join(directory, BallastFileName)
+	v.ballast = ballast{path: filepath.Join(directory, BallastFileName), allocate: allocateRange}
+	if err := v.ballast.discardIfSparse(); err != nil {
+		logger.Warn("cannot replace a ballast that has holes", "error", err)
+	}
 	if err := v.measureSpace(true); err != nil {
 		return nil, err
+	}
+	if v.GetSpace() == nil {
+		logger.Warn("the file system reports no size, so the node keeps no disk reserve", "directory", directory)
 	}
 	v.poller.Go(v.pollSpace)
 	return v, nil
@@ -68,8 +82,14 @@ func (v *Volume) Close() {
 	v.poller.Wait()
 }
 
-// GetSpace returns the latest measurement, which is immutable.
+// GetSpace returns the latest measurement, which is immutable. It is nil if the file system reports no size.
 func (v *Volume) GetSpace() *wire.DiskSpace { return v.space.Load() }
+
+// GetCapacity returns the bytes of the file system that no other files occupy, or 0 if it reports no size.
+func (v *Volume) GetCapacity() int64 { return v.GetSpace().GetFreeBytes() + v.storedBytes.Load() }
+
+// TrackLog adds the bytes that getSize returns, on any goroutine, to the reserve. See diskspace.ComputeReserve.
+func (v *Volume) TrackLog(getSize func() uint64) { v.getLogSize.Store(&getSize) }
 
 // MarkStarted ends the node's start, in which a write may use all of the ballast, and fails instead of waiting.
 func (v *Volume) MarkStarted() { v.hasStarted.Store(true) }
@@ -105,7 +125,7 @@ func (v *Volume) requestMeasurement() {
 }
 
 func (v *Volume) recordWrite(size int) {
-	if v.unmeasuredBytes.Add(int64(size)) > v.GetSpace().FreeBytes/resolution {
+	if v.unmeasuredBytes.Add(int64(size)) > diskspace.GetFreeBytes(v.GetSpace())/resolution {
 		v.requestMeasurement()
 	}
 }
@@ -113,46 +133,70 @@ func (v *Volume) recordWrite(size int) {
 func (v *Volume) measureSpace(mayWalk bool) error {
 	v.unmeasuredBytes.Store(0)
 	space, err := v.adjustBallast()
-	if err != nil {
+	if err != nil || space == nil {
 		return err
 	}
 	change := space.FreeBytes - v.freeBytesAtWalk
 	if mayWalk && max(change, -change) >= v.GetSpace().GetReserveBytes()/resolution {
-		v.storedBytes, v.freeBytesAtWalk = v.measureFiles(), space.FreeBytes
+		v.measureFiles()
+		v.freeBytesAtWalk = space.FreeBytes
 	}
-	space.ReserveBytes = diskspace.ComputeReserve(v.storedBytes)
+	var logBytes int64
+	if getLogSize := v.getLogSize.Load(); getLogSize != nil {
+		logBytes = int64((*getLogSize)())
+	}
+	space.ReserveBytes, v.ballastTarget = diskspace.ComputeReserve(v.storedBytes.Load(), logBytes)
+	space.DamagedBytes = v.damagedBytes
 	v.space.Store(space)
 	return nil
 }
 
-// adjustBallast returns the total and the free bytes. It leaves the ballast unchanged until the reserve is known.
+// adjustBallast returns the total and the free bytes, or nil if the file system reports no size.
+//
+// Free blocks imply neither inodes nor quota. While the file system refuses a write or the ballast, only the ballast is free.
 func (v *Volume) adjustBallast() (*wire.DiskSpace, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	usage, err := v.base.GetDiskUsage(v.directory)
-	if err != nil {
+	if err != nil || usage.TotalBytes == 0 {
 		return nil, err
 	}
-	space := &wire.DiskSpace{TotalBytes: int64(usage.TotalBytes), FreeBytes: int64(usage.AvailBytes) + v.ballast.getSize()}
-	if previous := v.GetSpace(); previous != nil {
-		if err := v.ballast.adjust(previous.ReserveBytes, int64(usage.AvailBytes)); err != nil {
+	size, allocatedSize := v.ballast.getSizes()
+	space := &wire.DiskSpace{TotalBytes: int64(usage.TotalBytes), FreeBytes: int64(usage.AvailBytes) + allocatedSize}
+	target := v.ballastTarget
+	if !v.hasStarted.Load() {
+		target = max(target, size) // The size of the log is not yet known.
+	}
+	// A growing ballast would take back what a failing write releases, which would then never wait or end.
+	isRefused := v.failingWriteCount.Load() > 0
+	if !isRefused {
+		if isRefused, err = v.ballast.adjust(target, int64(usage.AvailBytes)); err != nil {
 			v.logger.Warn("cannot allocate the ballast, so other programs can take the node's disk reserve", "path", v.ballast.path, "error", err)
 		}
+	}
+	if isRefused {
+		_, space.FreeBytes = v.ballast.getSizes()
 	}
 	return space, nil
 }
 
-// measureFiles returns the size of the directory without the ballast. It omits the files that vanish or are unreadable.
-func (v *Volume) measureFiles() (size int64) {
+// measureFiles sets storedBytes and damagedBytes. It omits the ballast, and the files that vanish or are unreadable.
+func (v *Volume) measureFiles() {
+	var storedBytes, damagedBytes int64
+	damagedPrefix := filepath.Join(v.directory, DamagedDirectoryPrefix)
 	_ = filepath.WalkDir(v.directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && path != v.ballast.path {
-			if info, err := entry.Info(); err == nil {
-				size += info.Size()
-			}
+		if err != nil || path == v.ballast.path {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil && strings.HasPrefix(path, damagedPrefix) {
+			damagedBytes += info.Size()
+		} else if err == nil {
+			storedBytes += info.Size()
 		}
 		return nil
 	})
-	return size
+	v.storedBytes.Store(storedBytes)
+	v.damagedBytes = damagedBytes
 }
 
 // IsOutOfSpace reports whether err comes from a full file system or an exceeded quota.
@@ -171,6 +215,9 @@ func (v *Volume) shouldRetry(err error, size int, mayWait bool) bool {
 	v.requestMeasurement()
 	if isReleased || !mayWait || !v.hasStarted.Load() || v.isStopping.Load() {
 		return isReleased
+	}
+	if !v.hasLoggedWait.Swap(true) {
+		v.logger.Warn("a write waits for disk space; if the file system has free blocks, check its inodes and quotas", "error", err)
 	}
 	time.Sleep(retryInterval)
 	return true

@@ -17,7 +17,7 @@ import (
 
 const testCapacity = 256 << 20
 
-func openVolume(t *testing.T, disk *smalldisk.FS, directory string) *Volume {
+func openVolume(t *testing.T, disk vfs.FS, directory string) *Volume {
 	v, err := Open(disk, directory, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(v.Close)

@@ -50,6 +50,7 @@ func (m *DiskSpace) CloneVT() *DiskSpace {
 	r.TotalBytes = m.TotalBytes
 	r.FreeBytes = m.FreeBytes
 	r.ReserveBytes = m.ReserveBytes
+	r.DamagedBytes = m.DamagedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -182,6 +183,11 @@ func (m *DiskSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DamagedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedBytes))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ReserveBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReserveBytes))
@@ -399,6 +405,9 @@ func (m *DiskSpace) SizeVT() (n int) {
 	}
 	if m.ReserveBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReserveBytes))
+	}
+	if m.DamagedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DamagedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -696,6 +705,25 @@ func (m *DiskSpace) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReserveBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedBytes", wireType)
+			}
+			m.DamagedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1318,6 +1346,25 @@ func (m *DiskSpace) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReserveBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedBytes", wireType)
+			}
+			m.DamagedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
