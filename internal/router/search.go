@@ -140,7 +140,7 @@ func (r *Router) adoptLeader(route *route, address string, pingSentAt time.Durat
 		}
 	}
 	route.window.Reset()
-	if r.maps.current != nil && !slices.Contains(r.maps.nodeAddresses, address) {
+	if (r.isClient || r.maps.current != nil) && !slices.Contains(r.maps.nodeAddresses, address) {
 		r.maps.unlistedLeader = address // The search has armed the timer.
 	}
 	for call := range r.calls.all {
