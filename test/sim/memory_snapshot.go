@@ -101,8 +101,8 @@ func (s *simulation) adoptMachine(m *machine, repetition *simulation, kind resto
 func (s *simulation) restoreMemory(m *machine) func() {
 	random := s.scheduler.Rand()
 	lagging, kind := drawOne(random, s.machines), drawOne(random, restoreKinds)
-	// Each snapshot doubles the duration of the later restores.
-	if s.script == nil || s.snapshotCount == 2 || lagging == m || m.endpoint.isDead || !s.detectRepair() {
+	// Each snapshot doubles the duration of the later restores. A restored shutdown would end the process, which no fault then restarts.
+	if s.script == nil || s.snapshotCount == 2 || lagging == m || m.endpoint.isDead || m.endpoint.isStopping || !s.detectRepair() {
 		return nil
 	}
 	interruptions := m.monitor.Observe().Interruptions

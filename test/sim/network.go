@@ -45,6 +45,7 @@ type endpoint struct {
 	receiver rpc.Receiver
 	// overloadCount is positive while the nodes keep the requests of this process in their queues.
 	overloadCount int
+	isStopping    bool   // Its graceful shutdown has begun.
 	nodeID        uint32 // From the first health probe of the process, which precedes any message that it relays.
 }
 
