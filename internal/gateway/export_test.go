@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func EncodeReadToken(cluster coordinator.ClusterTag, startTS keyspace.Timestamp, reads coordinator.ReadSet) []byte {
@@ -15,3 +16,12 @@ var (
 	EncodeReadPayload    = readTokenFormat.encode
 	EncodeCursor         = cursorFormat.encode
 )
+
+// EncodeRetryToken returns the token of an attempt that has conflicted on keys.
+func EncodeRetryToken(keys []string) string {
+	retry := coordinator.RetryState{Attempt: 1, Priority: 1}
+	for _, key := range keys {
+		retry.Spans = append(retry.Spans, &wire.Span{Key: []byte(key)})
+	}
+	return attemptState{retry: retry}.encode()
+}

@@ -43,18 +43,32 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 	response := &api.ReadResponse{}
 	limit := resultLimit{size: min(int64(len(keys))*keyspace.MaxValueSize, maxReadSize), isEnforced: true}
 	addNeeds := func(needs *callNeeds) { needs.setSnapshotKeys(keys...) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, keys, false, func(int) resultLimit { return limit }, addNeeds, func(txn *client.Txn) (err error) {
-		response.Entries, err = readEntries(ctx, txn, keys, request.Format)
-		return err
+	return response, s.readSnapshot(ctx, request.Txn, snapshotRead{
+		keys: keys, getLimit: func(int) resultLimit { return limit }, addNeeds: addNeeds,
+		fetchEntries: func(txn *client.Txn) (_ coordinator.ReadSet, err error) {
+			response.Entries, err = readEntries(ctx, txn, keys, request.Format)
+			return txn.ExportReadSet(), err
+		},
+		completeResponse: func(txnText string, token []byte) error {
+			response.Txn, response.ReadToken = txnText, token
+			return checkGRPCResponseSize(ctx, response)
+		},
 	})
-	if err != nil {
-		return nil, err
-	}
-	return response, checkGRPCResponseSize(ctx, response)
+}
+
+func isGRPCCall(ctx context.Context) bool {
+	call, ok := connect.CallInfoForHandlerContext(ctx)
+	return ok && call.Peer().Protocol == connect.ProtocolGRPC
+}
+
+// mayExceedSizeLimit reports whether a Read of keyCount keys can be refused for the size of their values.
+func mayExceedSizeLimit(ctx context.Context, keyCount int) bool {
+	const maxEntrySize = keyspace.MaxValueSize + 8*keyspace.MaxKeySize // It includes the key's copies, and the txn field.
+	return keyCount*maxEntrySize > maxReadSize || keyCount*maxEntrySize > maxGRPCResponseSize && isGRPCCall(ctx)
 }
 
 func checkGRPCResponseSize(ctx context.Context, response *api.ReadResponse) error {
-	if call, ok := connect.CallInfoForHandlerContext(ctx); !ok || call.Peer().Protocol != connect.ProtocolGRPC {
+	if !isGRPCCall(ctx) {
 		return nil
 	}
 	if size := proto.Size(response); size > maxGRPCResponseSize {
@@ -105,11 +119,22 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	// The end of the page is unknown in advance, so the gate checks only a lock that has blocked an attempt.
 	addNeeds := func(needs *callNeeds) { needs.addRange(keyRange, false) }
 	getLimit := func(shardCount int) resultLimit { return getScanResultLimit(keyRange, shardCount) }
-	response.Txn, response.ReadToken, err = s.readSnapshot(ctx, request.Txn, nil, request.SkipLocked, getLimit, addNeeds, func(txn *client.Txn) (err error) {
-		response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
-		return err
+	return response, s.readSnapshot(ctx, request.Txn, snapshotRead{
+		isSkipLocked: request.SkipLocked, getLimit: getLimit, addNeeds: addNeeds,
+		fetchEntries: func(txn *client.Txn) (_ coordinator.ReadSet, err error) {
+			response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
+			reads := txn.ExportReadSet()
+			if !request.SkipLocked && len(reads.Ranges) == 0 {
+				// keyRange is empty. It distinguishes the token from that of an empty skip_locked scan, which Wait refuses.
+				reads.Ranges = append(reads.Ranges, keyRange)
+			}
+			return reads, err
+		},
+		completeResponse: func(txnText string, token []byte) error {
+			response.Txn, response.ReadToken = txnText, token
+			return nil
+		},
 	})
-	return response, err
 }
 
 // getScanResultLimit adds to maxScanResultSize the single copy that the coordinator keeps of each shard's next key
@@ -189,38 +214,47 @@ func scanPage(ctx context.Context, txn *client.Txn, keyRange coordinator.KeyRang
 	return entries, nil, nil
 }
 
-// readSnapshot calls read with the transaction txnText, or with a new one if that is empty, and
-// again if its result had no memory. It returns the transaction's ID and the token for what was read.
-// keys are those of a Read, or nil.
-func (s service) readSnapshot(ctx context.Context, txnText string, keys [][]byte, isSkipLocked bool, getLimit func(shardCount int) resultLimit,
-	addNeeds func(*callNeeds), read func(*client.Txn) error,
-) (string, []byte, error) {
+// snapshotRead is what differs between a Read and a Scan.
+type snapshotRead struct {
+	keys         [][]byte // Nil for a Scan.
+	isSkipLocked bool
+	getLimit     func(shardCount int) resultLimit
+	addNeeds     func(*callNeeds)
+	// fetchEntries returns what the token covers. It is called again if its result had no memory.
+	fetchEntries func(*client.Txn) (coordinator.ReadSet, error)
+	// completeResponse may refuse the call. It precedes the registration, since a Commit could not send the token of a refused call.
+	completeResponse func(txnText string, token []byte) error
+}
+
+// readSnapshot runs read in the transaction txnText, or in a new one if that is empty.
+func (s service) readSnapshot(ctx context.Context, txnText string, read snapshotRead) error {
 	isFirstRead := txnText == ""
 	if isFirstRead {
 		handle, err := s.createHandle(ctx, nil, attemptState{})
 		if err != nil {
-			return "", nil, err
+			return err
 		}
 		txnText = handle.String()
 	}
 	handle, cluster, err := s.resolveHandle(ctx, txnText)
 	if err := cmp.Or(err, handle.checkSnapshot()); err != nil {
-		return "", nil, err
+		return err
 	}
 	var txn *client.Txn
+	var reads coordinator.ReadSet
 	permit := s.gate.newPermit(cluster, handle.id.StartTS, func(needs *callNeeds) {
-		if addNeeds(needs); !isFirstRead {
+		if read.addNeeds(needs); !isFirstRead {
 			needs.addShardOf(handle.id.Primary)
 		}
 	})
 	defer permit.release()
-	register := startRegistration(ctx, cluster, handle, keys)
-	err = getAdmission(ctx).runRead(ctx, permit, getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
+	register := startRegistration(ctx, cluster, handle, read.keys)
+	err = getAdmission(ctx).runRead(ctx, permit, read.getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
 		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{Retry: handle.retry}); err != nil {
 			return err
 		}
 		txn.LimitReads(memory)
-		if err = read(txn); err != nil {
+		if reads, err = read.fetchEntries(txn); err != nil {
 			// After a success, the reservations of a skip-locked scan stay for the caller's Commit.
 			txn.Release()
 			if txn = nil; errors.Is(err, coordinator.ErrTxnTooOld) {
@@ -230,19 +264,19 @@ func (s service) readSnapshot(ctx context.Context, txnText string, keys [][]byte
 		return err
 	})
 	if err != nil {
-		return "", nil, err
+		return err
 	}
-	token := readToken{handle.id.StartTS, txn.ExportReadSet(), isSkipLocked}.encode(cluster.ClusterTag())
-	switch {
-	case coversNothing(handle.id, token):
-	case !isFirstRead:
-		err = permit.runWithShardChecks(ctx, func(ctx context.Context) error { return register(ctx, token) })
-	default:
+	token := readToken{handle.id.StartTS, reads, read.isSkipLocked}.encode(cluster.ClusterTag())
+	needsTracking := !coversNothing(handle.id, token)
+	if needsTracking && isFirstRead {
 		handle.id.Primary = addFirstRead(handle.id.Primary, token)
 		txnText = handle.String()
+	}
+	if err = read.completeResponse(txnText, token); err == nil && needsTracking && !isFirstRead {
+		err = permit.runWithShardChecks(ctx, func(ctx context.Context) error { return register(ctx, token) })
 	}
 	if err != nil {
 		txn.Release()
 	}
-	return txnText, token, err
+	return err
 }

@@ -43,14 +43,15 @@ func coversNothing(id coordinator.TxnID, token []byte) bool {
 }
 
 // startRegistration returns registerRead for a call that reads keys. A holder delays its whole wait queue, so if all of keys are
-// among its spans, their registration begins now, in parallel with the read. If the read fails, the commit validates them in vain.
+// among its spans, their registration begins now, in parallel with the read. That excludes a read that can be refused, whose
+// caller would commit without its token. After any other failure, the repeated read returns that token.
 func startRegistration(ctx context.Context, cluster *client.Client, handle txnHandle, keys [][]byte) func(context.Context, []byte) error {
 	var expectedToken []byte
 	var result chan error
 	isNotHeld := func(key []byte) bool {
 		return !slices.ContainsFunc(handle.retry.Spans, func(span *wire.Span) bool { return span.Range == nil && bytes.Equal(span.Key, key) })
 	}
-	if len(keys) > 0 && !slices.ContainsFunc(keys, isNotHeld) {
+	if len(keys) > 0 && !mayExceedSizeLimit(ctx, len(keys)) && !slices.ContainsFunc(keys, isNotHeld) {
 		reads := coordinator.ReadSet{Keys: slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)}
 		token := readToken{startTS: handle.id.StartTS, reads: reads}.encode(cluster.ClusterTag())
 		expectedToken, result = token, make(chan error, 1)

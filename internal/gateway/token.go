@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 
 	"github.com/primakv/primakv/internal/coordinator"
@@ -93,7 +94,7 @@ func decodeReadTokens(cluster coordinator.ClusterTag, startTS keyspace.Timestamp
 		if decoded.startTS != startTS {
 			return union, newArgumentError("read_tokens[%d] belongs to the transaction that started at %d, not at %d", index, decoded.startTS, startTS)
 		}
-		union.Keys, union.Ranges = append(union.Keys, decoded.reads.Keys...), append(union.Ranges, decoded.reads.Ranges...)
+		union.Keys, union.Ranges = append(union.Keys, decoded.reads.Keys...), append(union.Ranges, slices.DeleteFunc(decoded.reads.Ranges, isEmptyRange)...)
 		union.HasSkipLockedScan = union.HasSkipLockedScan || decoded.isSkipLocked
 		if len(union.Keys) > maxReadKeyCount || len(union.Ranges) > maxReadRangeCount {
 			return union, fmt.Errorf("read set is %w: the limits are %d keys and %d ranges", coordinator.ErrTooLarge, maxReadKeyCount, maxReadRangeCount)

@@ -57,6 +57,14 @@ func (s service) Wait(ctx context.Context, request *api.WaitRequest) (*api.WaitR
 	// Idle workers would otherwise exhaust the budget of the commits that wake them.
 	getAdmission(ctx).release()
 
+	if len(conditions) == 0 && len(request.Watches) > 0 { // They cover only empty ranges, which never change.
+		select {
+		case <-time.After(timeout):
+			return &api.WaitResponse{}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	index, err := cluster.WaitWithTimeout(ctx, conditions, timeout)
 	if err != nil || index == coordinator.NoCondition {
 		return &api.WaitResponse{}, err

@@ -54,9 +54,16 @@ func convertChangeWatch(cluster coordinator.ClusterTag, token []byte, keyRange c
 		conditions = append(conditions, coordinator.WatchCondition{Range: coordinator.KeyRange{Start: key, End: keyspace.Successor(key)}, AfterTS: ts})
 	}
 	for _, scanned := range reads.Ranges {
-		conditions = append(conditions, coordinator.WatchCondition{Range: scanned, AfterTS: ts})
+		// The last page of a scan has an empty range if the previous one ended at the bound.
+		if !isEmptyRange(scanned) {
+			conditions = append(conditions, coordinator.WatchCondition{Range: scanned, AfterTS: ts})
+		}
 	}
 	return conditions, nil
+}
+
+func isEmptyRange(keyRange coordinator.KeyRange) bool {
+	return len(keyRange.End) > 0 && bytes.Compare(keyRange.Start, keyRange.End) >= 0
 }
 
 func containsRange(outer, inner coordinator.KeyRange) bool {
