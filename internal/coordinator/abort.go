@@ -47,10 +47,15 @@ func (m *commit) cancel(cause error) {
 	}
 }
 
-// abortForDrain is like cancel, but waits for the primary's answer if only that can tell the outcome.
+// abortForDrain is like cancel, but waits for the primary's answer if only that can tell the outcome, and does not abort a repeatable commit.
 func (m *commit) abortForDrain() {
 	switch {
 	case m.isCommitSent || m.isStopped:
+	case m.isRepeatable && m.done != nil:
+		// As after a crash, the caller's repetition on another coordinator completes it, or its locks expire.
+		m.isStopped = true
+		m.cancelPrewrites()
+		m.stopInDoubt(ErrClosed)
 	case m.isShared && m.ownsRecord:
 		m.abortShared(fmt.Errorf("commit txn %v: %w", m.prepared.ID, ErrClosed))
 	default:
