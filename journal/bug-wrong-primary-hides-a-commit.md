@@ -12,7 +12,7 @@ and the coordinator took that refusal as proof that its own ID was wrong. The sa
 of its start timestamp, so nothing is left to do. Only a prepared or committed record proves an ID wrong, and the real primary has one.
 The record does not change, so replicas of both releases still agree, and old clients get the fix.
 
-**Not changed.** The marker stays: its shard cannot tell a wrong primary from a right one without a record. `GetStatus` with the wrong ID therefore says aborted, which is true of that ID alone.
+**Not changed.** The marker stays: its shard cannot tell a wrong primary from a right one without a record. `GetStatus` therefore [asks the other shards](bug-status-of-a-wrong-primary.md).
 
 **Tests.** `TestFinalizeSucceedsOnTheMarkerOfAnAbortWithAWrongPrimary` failed before. `TestOtherPrimaryChangesNothing` now expects success in that one cell.
 

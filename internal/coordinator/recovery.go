@@ -98,9 +98,42 @@ func (c *Coordinator) GetStatus(id TxnID, done func(Outcome, error)) Task {
 	return r.start(nil, id.StartTS, func() {
 		r.getStatus(func(response *wire.Response) {
 			decided, _ := readDecision(r.id, response)
-			r.report(decided.outcome, nil)
+			if decided.outcome.State == Aborted && len(response.GetStatus().GetParticipants()) == 0 && !r.id.IsPrimaryFirst {
+				r.checkPrimary(func() { r.report(decided.outcome, nil) })
+			} else {
+				r.report(decided.outcome, nil)
+			}
 		})
 	})
+}
+
+// checkPrimary calls nextStep unless a reachable shard has a record of r.id.StartTS with another primary. A shard that
+// never had a lock of the transaction reports an abort for a wrong primary as it does for the right one.
+func (r *recovery) checkPrimary(nextStep func()) {
+	r.skipsUnreachable = true // The outcome of a right ID must not depend on the other shards.
+	primaryShard := r.locateKey(r.id.Primary)
+	shards := slices.DeleteFunc(r.listShards(), func(shard keyspace.GroupID) bool { return shard == primaryShard })
+	pendingCount := len(shards)
+	if pendingCount == 0 {
+		nextStep()
+	}
+	for _, shard := range shards {
+		r.callSecondary(newInspectRequest(shard, r.id), func(response *wire.Response) {
+			if response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY {
+				r.fail(convertError(shard, response.Error))
+			} else if pendingCount--; pendingCount == 0 {
+				nextStep()
+			}
+		})
+	}
+}
+
+func (c *Coordinator) listShards() []keyspace.GroupID {
+	shards := make([]keyspace.GroupID, c.shardCount)
+	for index := range shards {
+		shards[index] = keyspace.GroupID(index + 1)
+	}
+	return shards
 }
 
 // CheckID applies the checks with which GetStatus starts, and reports no outcome.
@@ -148,11 +181,7 @@ func (r *recovery) addPossibleParticipants() (added []keyspace.GroupID) {
 	if r.outcome.State != Aborted || r.hasAllParticipants || r.id.IsPrimaryFirst {
 		return nil
 	}
-	allShards := make([]keyspace.GroupID, r.shardCount)
-	for index := range allShards {
-		allShards[index] = keyspace.GroupID(index + 1)
-	}
-	return r.addParticipants(allShards)
+	return r.addParticipants(r.listShards())
 }
 
 // newRecoveryAbortRequest omits an incomplete list of participants, which a later recovery would take as complete.
