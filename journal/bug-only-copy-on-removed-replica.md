@@ -20,7 +20,7 @@ Neither check depends on membership. The other two changes only delay a step, as
 
 **Cost.** A stopped shard sends one small message to each node about every 2 s. A removed replica keeps its disk space until its group is repaired.
 
-**Limits.** A removed replica is still deleted if no member has found its damage yet. It supplies no range that may have changed since its checkpoint, as in
+**Limits.** [A later fix](bug-removed-replica-deleted-before-verification.md) covers damage that no member has found yet. A removed replica supplies no range that may have changed since its checkpoint, as in
 [bug-damage-beside-lost-disk.md](bug-damage-beside-lost-disk.md).
 
 **Tests.** `TestRemovedReplicaSuppliesTheOnlyReadableCopy` fails with `no replica serves group 0` without the first or the second change, and

@@ -32,6 +32,9 @@ type Engine interface {
 	// GetDamage returns the first *DamageError that a read, a compaction or the scrub has found in the
 	// space id since the engine was opened, or nil. An I/O error counts only until the same read succeeds.
 	GetDamage(id SpaceID) error
+	// VerifySpace starts to read all stored data of the space id, and does not block. It returns a channel that is closed
+	// once GetDamage reflects all of that data. The channel stays open if the engine is closed first.
+	VerifySpace(id SpaceID) <-chan struct{}
 	// Flush blocks until all committed batches are durable.
 	Flush()
 }

@@ -35,6 +35,18 @@ func (m *Memory) Scrub() {
 	}
 }
 
+// VerifySpace implements Engine. It ends before it returns.
+func (m *Memory) VerifySpace(id SpaceID) <-chan struct{} {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if _, isCorrupt := m.corruptions[id]; isCorrupt {
+		m.addDamage(&DamageError{Space: id, Cause: errSimulatedDamage})
+	}
+	done := make(chan struct{})
+	close(done)
+	return done
+}
+
 // corruption is the unreadable part of a space. The zero value is none.
 type corruption struct {
 	engine *Memory

@@ -96,6 +96,8 @@ type Pebble struct {
 	damageSignal, scrubSignal chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
 	tableSignal               chan struct{} // It wakes reclaimDeletedSpace.
 
+	verifications verificationQueue
+
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
 }
@@ -121,6 +123,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.rewriteRequests = make(chan region, 1)
 	p.damageSignal, p.scrubSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.tableSignal = make(chan struct{}, 1)
+	p.verifications.signal = make(chan struct{}, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	p.stopBackground = cancel
 	if err := p.open(ctx); err != nil {
@@ -129,6 +132,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	}
 	p.background.Go(func() { p.serveRewriteRequests(ctx) })
 	p.background.Go(func() { p.scrubPeriodically(ctx) })
+	p.background.Go(func() { p.serveVerifications(ctx) })
 	p.background.Go(func() { p.retryReadsAfterDamage(ctx) })
 	p.background.Go(func() { p.reclaimDeletedSpace(ctx) })
 	if config.Volume != nil {

@@ -49,13 +49,18 @@ func (p *Pebble) listTables(options ...pebble.SSTablesOption) ([]pebble.SSTableI
 	return slices.Concat(levels...), err
 }
 
-func (p *Pebble) scrubTables(ctx context.Context) {
-	tables, err := p.listTables()
+func (p *Pebble) scrubTables(ctx context.Context) { p.verifyTables(ctx, scrubPause) }
+
+// verifyTables pauses for pause after each scrubBurstBytes. It reports whether it has found each table that options select
+// to be intact, damaged or obsolete.
+func (p *Pebble) verifyTables(ctx context.Context, pause time.Duration, options ...pebble.SSTablesOption) (isComplete bool) {
+	tables, err := p.listTables(options...)
 	p.check(err)
+	isComplete = true
 	burstBytes := 0
 	limitRate := func(size int) error {
 		for burstBytes += size; burstBytes > scrubBurstBytes; burstBytes -= scrubBurstBytes {
-			if err := sleep(ctx, scrubPause); err != nil {
+			if err := sleep(ctx, pause); err != nil {
 				return err
 			}
 		}
@@ -68,24 +73,26 @@ func (p *Pebble) scrubTables(ctx context.Context) {
 		}
 		switch {
 		case ctx.Err() != nil:
-			return
+			return false
 		case pebble.IsCorruptionError(err):
 			p.handleDamagedTable(table.Smallest.UserKey, err)
 		case err != nil:
 			p.config.Logger.Warn("cannot scrub a table", "error", err)
+			isComplete = false
 		}
 	}
+	return isComplete
 }
 
 func (p *Pebble) verifyTable(table pebble.SSTableInfo, beforeRead func(size int) error) error {
-	return p.readTable(table, beforeRead, (*sstable.Reader).ValidateBlockChecksums)
+	return p.readTable(table, beforeRead, (*sstable.Reader).ValidateBlockChecksums, pageCacheEviction{})
 }
 
 // readTable calls read unless table no longer exists. It bypasses the block cache, which could hide damage, and calls
 // beforeRead with the size of each read.
-func (p *Pebble) readTable(table pebble.SSTableInfo, beforeRead func(size int) error, read func(*sstable.Reader) error) error {
+func (p *Pebble) readTable(table pebble.SSTableInfo, beforeRead func(size int) error, read func(*sstable.Reader) error, options ...vfs.OpenOption) error {
 	path := p.config.fileSystem.PathJoin(p.config.Directory, getTableName(table.BackingSSTNum))
-	file, err := checkedFS{FS: p.config.fileSystem, engine: p}.Open(path, vfs.SequentialReadsOption)
+	file, err := checkedFS{FS: p.config.fileSystem, engine: p}.Open(path, append(options, vfs.SequentialReadsOption)...)
 	if errors.Is(err, fs.ErrNotExist) {
 		return p.checkTableIsObsolete(table)
 	}

@@ -33,6 +33,10 @@ func (w *worker) routeToIncarnation(r *replica, message *wire.RaftMessage) {
 		if r != nil && recipient.isBefore(r.getIncarnation()) || !w.tombstones[message.Group].isBefore(recipient) {
 			return // The sender has not applied the removal of that incarnation. A replica that can win has.
 		}
+		if r != nil && r.awaitsVerificationBy(message) {
+			r.probeRemoval(message.From)
+			return
+		}
 		// A node is added only after its earlier incarnation was removed.
 		if r != nil {
 			r.logger.Info("replacing replica with a later incarnation", "new_replica", message.To)

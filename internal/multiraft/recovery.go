@@ -123,7 +123,7 @@ func (w *worker) receiveProbe(r *replica, probe *wire.RaftMessage) {
 	if r.isVoter(r.id) {
 		response.Index, response.LogTerm = r.store.lastIndex(), r.store.lastTerm()
 	}
-	response.IsRecipientRemoved = r.hasRemoved(probe.From) || r.hasSuperseded(probe)
+	response.IsRecipientRemoved = (r.hasRemoved(probe.From) || r.hasSuperseded(probe)) && r.verifySpaceFor(probe)
 	r.runWhenDurable(func() { r.send(response) })
 }
 
@@ -140,6 +140,7 @@ func (r *replica) receiveProbeResponse(response *wire.RaftMessage) {
 	r.recordPeerDamage(response)
 	// A recovery may have discarded a removal of an earlier generation.
 	if response.IsRecipientRemoved && keyspace.GetGeneration(response.CommitTerm) >= r.getIncarnation().generation {
+		r.damage.hasIntactMember = true
 		r.recordRemovalApplied(keyspace.GetNodeID(response.From))
 	}
 }

@@ -10,7 +10,34 @@ import (
 // A voter that has not learned that a removal is committed still counts the removed replica in its
 // quorums. The removed replica therefore keeps its log and votes until every desired node has
 // applied the removal, or one lost disk could leave the group without a majority. It also stays while a
-// desired node reports damage, because an assembly may need its checkpoint.
+// desired node reports damage, because an assembly may need its checkpoint. Damage is unknown until
+// something reads it, so a member confirms the removal only after it has read its whole space.
+
+// removalVerification is a verification of a member's space that began after a probe from one run of a removed replica.
+type removalVerification struct {
+	runID uint64
+	done  <-chan struct{}
+}
+
+// verifySpaceFor starts a verification at the first probe from a run of a removed replica, and reports whether it has ended without
+// damage. That replica repeats its probe until then. The result for an earlier run is not used, since it may be arbitrarily old.
+func (r *replica) verifySpaceFor(probe *wire.RaftMessage) bool {
+	storage, nodeID := r.worker.config.Engine, keyspace.GetNodeID(probe.From)
+	verification, found := r.damage.verifications[nodeID]
+	if !found || verification.runID != probe.RunId {
+		if r.damage.verifications == nil {
+			r.damage.verifications = map[uint32]removalVerification{}
+		}
+		verification = removalVerification{runID: probe.RunId, done: storage.VerifySpace(r.store.space)}
+		r.damage.verifications[nodeID] = verification
+	}
+	select {
+	case <-verification.done:
+		return storage.GetDamage(r.store.space) == nil
+	default:
+		return false
+	}
+}
 
 // hasRemoved reports whether this replica has applied the removal of the replica id.
 func (r *replica) hasRemoved(id uint64) bool {
@@ -24,16 +51,27 @@ func (r *replica) hasSuperseded(probe *wire.RaftMessage) bool {
 }
 
 // checkRemoval asks whether a replica that hears no leader has been removed. If its node is
-// desired, the first message to its next incarnation destroys it.
+// desired, a message to its next incarnation destroys it.
 func (r *replica) checkRemoval() {
 	if r.destroyIfUnneeded() || r.isDesired(r.id) {
 		return
 	}
 	for _, nodeID := range r.getDesiredNodes() {
 		if nodeID != keyspace.GetNodeID(r.id) {
-			r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PROBE, To: keyspace.MakeReplicaID(0, nodeID), LogTerm: r.store.lastTerm()})
+			r.probeRemoval(keyspace.MakeReplicaID(0, nodeID))
 		}
 	}
+}
+
+func (r *replica) probeRemoval(memberID uint64) {
+	r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PROBE, To: memberID, LogTerm: r.store.lastTerm()})
+}
+
+// awaitsVerificationBy reports whether message, which addresses the next incarnation, must not destroy the replica before its sender
+// has confirmed the removal. Dropping it is as safe as its loss. A vote request does not wait, since the group may have no leader
+// without that vote, and neither does a message of a later generation, in which this checkpoint repairs nothing.
+func (r *replica) awaitsVerificationBy(message *wire.RaftMessage) bool {
+	return !r.store.isEmpty() && !r.damage.hasIntactMember && !isVoteRequest(message) && getRecipient(message).generation == r.getIncarnation().generation
 }
 
 func (r *replica) recordRemovalApplied(nodeID uint32) {

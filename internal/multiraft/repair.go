@@ -21,6 +21,10 @@ type damage struct {
 	assembly    *assembly // nil unless the replica leads.
 	// source serves the assembly of the leader, also while this replica is intact.
 	source recordSource
+	// verifications holds the latest verification of the space for each node with a removed replica.
+	verifications map[uint32]removalVerification
+	// hasIntactMember means that a member has verified its space and confirmed the removal of this replica.
+	hasIntactMember bool
 }
 
 // needsRepair reports whether damage has closed the state machine.
