@@ -148,6 +148,7 @@ func completeServerConfig(config *server.Config, settings *nodeSettings) error {
 	if err != nil {
 		return err
 	}
+	config.SecondRuntimeDirectory = server.DefaultRuntimeDirectory
 	config.MemoryLimit = int64(settings.memoryLimit)
 	config.OutcomeRetention = settings.outcomeRetention
 	config.ReplaceAfter = settings.replaceAfter

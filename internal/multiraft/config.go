@@ -29,6 +29,8 @@ type Config struct {
 	GetRecordFormat func(keyspace.GroupID) RecordFormat
 	Marker          recovery.Marker // With a slot for each group, or nil.
 	IsFrozen        bool            // The host starts as after Host.Freeze.
+	// SecondMarker is written like Marker, but read only if the cluster is unreplicated. It may be nil.
+	SecondMarker recovery.Marker
 	// IsCampaignDeferred reports whether the replica of a group must not start an election yet. It is called on all loops, and may be nil.
 	IsCampaignDeferred func(keyspace.GroupID) bool
 	// Continuity reports the interruptions of the process. If it is nil, there are none.

@@ -68,7 +68,7 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	topology := newTopology(clusterMap)
 	stores, lastSpace, err := loadStores(&config, topology)
 	if err == nil && !topology.isReplicated {
-		err = verifyOnlyCopy(config.Marker, stores)
+		err = cmp.Or(verifyOnlyCopy(config.Marker, stores), verifyOnlyCopy(config.SecondMarker, stores))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open replicas of node %d: %w", config.NodeID, err)

@@ -36,6 +36,7 @@ func (w *worker) startReplica(s *store) *replica {
 func (r *replica) markDurable(last recovery.Position) {
 	if !r.hasLostState() {
 		r.worker.config.Marker.SetDurableEntry(r.group, last)
+		r.worker.config.SecondMarker.SetDurableEntry(r.group, last)
 	}
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	// OpenMarker returns the restart marker of the node, with groupCount slots, or nil. It is called at most once,
 	// outside the loops, and may be nil itself.
 	OpenMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker
+	// OpenSecondMarker is OpenMarker for multiraft.Config.SecondMarker. It is called only in a cluster that can never have another node.
+	OpenSecondMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a
 	// cluster, Join names another cluster, or the cluster refuses new nodes. If it is nil, the node panics.
 	OnFailure func(error)

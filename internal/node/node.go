@@ -156,15 +156,18 @@ func (n *Node) resume() {
 
 // openHost recovers the stored replicas. It may block.
 func (n *Node) openHost(record *wire.NodeIdentity) error {
-	var marker recovery.Marker
+	var marker, secondMarker recovery.Marker
 	if n.config.OpenMarker != nil {
 		marker = n.config.OpenMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))
+	}
+	if n.config.OpenSecondMarker != nil && record.ClusterMap.ReplicationFactor == 1 {
+		secondMarker = n.config.OpenSecondMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))
 	}
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
-		IsCampaignDeferred: n.isCampaignDeferred,
+		IsCampaignDeferred: n.isCampaignDeferred, SecondMarker: secondMarker,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,

@@ -31,6 +31,9 @@ type Config struct {
 	// RuntimeDirectory holds the restart marker, in a subdirectory of the user. It must not be copied or restored
 	// with DataDirectory. If it is empty, the node keeps no marker.
 	RuntimeDirectory string
+	// SecondRuntimeDirectory holds another restart marker of a cluster's only node, unless it contains RuntimeDirectory
+	// or either is empty. It reveals a stale copy that RuntimeDirectory was restored with.
+	SecondRuntimeDirectory string
 
 	// MemoryLimit is the budget of the process in bytes. Zero selects GetDefaultMemoryLimit. It covers
 	// garbage only if the process has called TuneGarbageCollector.

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/primakv/primakv/internal/recovery"
 )
+
+const markerSlotSize = int(unsafe.Sizeof(recovery.MarkerSlot{}))
 
 // markerFile is a recovery.Marker that is mapped from a locked file. The kernel keeps its pages when the process
 // dies. Its name has the boot ID, so it is never read after a reboot, and needs no sync.
@@ -26,20 +29,62 @@ func (s *Server) openMarker(clusterID string, nodeID uint32, groupCount int) rec
 	if s.config.RuntimeDirectory == "" {
 		return nil
 	}
-	// The cluster ID comes from the network, and is hexadecimal here so that it cannot name another directory.
-	formatName := func(version int) string { return fmt.Sprintf("marker-v%d-%x-%d", version, clusterID, nodeID) }
-	directory := filepath.Join(s.config.RuntimeDirectory, fmt.Sprintf("primakv-%d", os.Geteuid()))
-	file, err := openMarkerFile(directory, formatName(recovery.MarkerFormatVersion), groupCount*int(unsafe.Sizeof(recovery.MarkerSlot{})))
+	directory := getMarkerDirectory(s.config.RuntimeDirectory)
+	file, err := openMarkerFile(directory, formatMarkerName(recovery.MarkerFormatVersion, clusterID, nodeID), groupCount*markerSlotSize)
 	if err != nil {
 		s.config.Logger.Warn("cannot open the restart marker, which reveals a stale data directory; set --runtime-dir", "error", err)
 		return nil
 	}
 	s.marker.Store(file)
-	marker := unsafe.Slice((*recovery.MarkerSlot)(unsafe.Pointer(unsafe.SliceData(file.data))), groupCount)
-	if err := importLegacyMarker(marker, filepath.Join(directory, formatName(1)+"-"+file.bootID), groupCount); err != nil {
+	marker := file.getSlots()
+	if err := importLegacyMarker(marker, filepath.Join(directory, formatMarkerName(1, clusterID, nodeID)+"-"+file.bootID), groupCount); err != nil {
 		s.config.Logger.Warn("cannot read the restart marker of an earlier release", "error", err)
 	}
 	return marker
+}
+
+// openSecondMarker implements node.Config.OpenSecondMarker. The name of the file depends on RuntimeDirectory, so that a
+// clone of the node with its own runtime directory shares neither marker.
+func (s *Server) openSecondMarker(clusterID string, nodeID uint32, groupCount int) recovery.Marker {
+	first, second := s.config.RuntimeDirectory, s.config.SecondRuntimeDirectory
+	if first == "" || second == "" || isWithin(first, second) {
+		return nil
+	}
+	var file *markerFile
+	first, err := filepath.Abs(first)
+	if err == nil {
+		name := fmt.Sprintf("%s-%08x", formatMarkerName(recovery.MarkerFormatVersion, clusterID, nodeID), crc32.ChecksumIEEE([]byte(first)))
+		file, err = openMarkerFile(getMarkerDirectory(second), name, groupCount*markerSlotSize)
+	}
+	if err != nil {
+		s.config.Logger.Warn("cannot open the second restart marker; --runtime-dir must not be restored with the data directory", "error", err)
+		return nil
+	}
+	s.secondMarker.Store(file)
+	return file.getSlots()
+}
+
+// listMarkerPaths returns the paths of the open markers.
+func (s *Server) listMarkerPaths() (paths []string) {
+	for _, marker := range []*markerFile{s.marker.Load(), s.secondMarker.Load()} {
+		if marker != nil {
+			paths = append(paths, marker.file.Name())
+		}
+	}
+	return paths
+}
+
+func getMarkerDirectory(runtimeDirectory string) string {
+	return filepath.Join(runtimeDirectory, fmt.Sprintf("primakv-%d", os.Geteuid()))
+}
+
+// formatMarkerName writes clusterID, which comes from the network, in hexadecimal so that it cannot name another directory.
+func formatMarkerName(version int, clusterID string, nodeID uint32) string {
+	return fmt.Sprintf("marker-v%d-%x-%d", version, clusterID, nodeID)
+}
+
+func (m *markerFile) getSlots() recovery.Marker {
+	return unsafe.Slice((*recovery.MarkerSlot)(unsafe.Pointer(unsafe.SliceData(m.data))), len(m.data)/markerSlotSize)
 }
 
 func openMarkerFile(directory, name string, size int) (*markerFile, error) {

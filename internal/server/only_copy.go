@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -79,5 +80,5 @@ func (s *Server) explainLostEntries(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w; %s is damaged or a stale copy, and the cluster has no other node: start on the current data directory, "+
-		"or delete the restart marker %s to accept the loss", err, s.directory.path, s.marker.Load().file.Name())
+		"or delete the restart marker %s to accept the loss", err, s.directory.path, strings.Join(s.listMarkerPaths(), " and "))
 }

@@ -37,7 +37,8 @@ type Server struct {
 	store     *store
 	loops     []*eventloop.Runner
 	node      *node.Node
-	marker    atomic.Pointer[markerFile]
+
+	marker, secondMarker atomic.Pointer[markerFile]
 
 	stopContinuityMonitor func() error
 
@@ -156,6 +157,7 @@ func (s *Server) startNode() error {
 		Upgrade:             s.newUpgradeConfig(),
 		Continuity:          monitor,
 		OpenMarker:          s.openMarker,
+		OpenSecondMarker:    s.openSecondMarker,
 		MarkOnlyCopy:        s.markOnlyCopy,
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,
 		CheckCertificate:    checkCertificate,
@@ -232,5 +234,5 @@ func (s *Server) stopNode() error {
 	if isClosed(s.halted) {
 		return err // A failed log or engine cannot be closed.
 	}
-	return errors.Join(err, s.store.close(), s.marker.Swap(nil).close())
+	return errors.Join(err, s.store.close(), s.marker.Swap(nil).close(), s.secondMarker.Swap(nil).close())
 }
