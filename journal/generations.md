@@ -58,7 +58,7 @@ not mounted, could never return. A refusal therefore changes nothing, and `--clo
 ### Retirement
 
 Retiring node IDs misses the former disk of a node that was emptied and kept its ID. The rule is about directories instead: one that has data, and learns of a generation
-that it has not promised, exits. That also covers a node whose registration was lost, so node IDs are no longer skipped.
+that it has not promised, exits. That also covers a node whose registration was lost, so retirement needs no skip of node IDs. [A later bug](bug-lost-registration-reuses-its-node-id.md) brought one back.
 
 ## What failed
 

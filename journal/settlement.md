@@ -89,6 +89,4 @@ with a version retention of 1.5 s or less, whose reports were marked as incomple
 
 - A commit that only an absent shard knows is not listed when a loss is accepted, nor later. The report is marked as incomplete.
 - Records hold no keys, so a report names a transaction by its timestamps and shards.
-- A transaction whose primary record is lost entirely is identified only while a secondary has its record, which is about 10 s. Keeping those for the outcome retention would
-  multiply the stored records by the participant count. Holding the horizon for each lagging replica would cover the usual case, but adds that load to all shards during
-  every node failure. Neither was built.
+- A transaction whose primary record is lost entirely is identified only while a secondary has its record. See [bug-partial-transactions-go-unlisted.md](bug-partial-transactions-go-unlisted.md).

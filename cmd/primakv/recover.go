@@ -76,6 +76,7 @@ type partialTxnJSON struct {
 	CommitTS     timestampJSON      `json:"commit_ts,omitempty"`
 	Participants []keyspace.GroupID `json:"participants"`
 	LostShards   []keyspace.GroupID `json:"lost_shards"`
+	IsAborted    bool               `json:"aborted,omitempty"`
 }
 
 type recoveryJSON struct {
@@ -89,13 +90,8 @@ type recoveryJSON struct {
 func recoverCluster(ctx context.Context, client *admin.Client, config generation.Config, output io.Writer, asJSON bool) error {
 	var writeErr error
 	config.VisitPartialTxn = func(txn *wire.PartialTxn) {
-		outcome := fmt.Sprint("committed at ", txn.CommitTs)
-		if txn.CommitTs == 0 {
-			outcome = "may have committed"
-		}
-		text := fmt.Sprintf("transaction %d on %s %s, but its writes are missing on %s",
-			txn.StartTs, clusterstatus.NameGroups(txn.Participants), outcome, clusterstatus.NameGroups(txn.LostShards))
-		writeErr = cmp.Or(writeErr, writeResult(output, asJSON, partialTxnJSON{timestampJSON(txn.StartTs), timestampJSON(txn.CommitTs), txn.Participants, txn.LostShards}, text))
+		value := partialTxnJSON{timestampJSON(txn.StartTs), timestampJSON(txn.CommitTs), txn.Participants, txn.LostShards, txn.IsAborted}
+		writeErr = cmp.Or(writeErr, writeResult(output, asJSON, value, describePartialTxn(txn)))
 	}
 	result, err := client.Recover(ctx, config)
 	summary := recoveryJSON{IsNeeded: result.IsNeeded, IsRecovered: err == nil && result.Generation != 0, LossyShards: result.LossyShards}
@@ -117,6 +113,16 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 		return err
 	}
 	return cmp.Or(writeErr, writeResult(output, asJSON, summary, describeRecovery(summary, result.Loss)))
+}
+
+func describePartialTxn(txn *wire.PartialTxn) string {
+	outcome := fmt.Sprintf("committed at %d, but its writes are missing on", txn.CommitTs)
+	if txn.IsAborted {
+		outcome = "was aborted, but its writes are applied except on"
+	} else if txn.CommitTs == 0 {
+		outcome = "may have committed, but its writes are missing on"
+	}
+	return fmt.Sprintf("transaction %d on %s %s %s", txn.StartTs, clusterstatus.NameGroups(txn.Participants), outcome, clusterstatus.NameGroups(txn.LostShards))
 }
 
 // describeRecovery takes the result of a run that has succeeded. loss may be nil.

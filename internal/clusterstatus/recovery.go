@@ -101,5 +101,6 @@ func DescribeLoss(loss *wire.LossReport) string {
 	if loss.IsIncomplete {
 		count += ", and possibly others in that range whose records no longer exist"
 	}
-	return fmt.Sprintf("%s, with timestamps above %d and up to %d (partly applied transactions: %s)", text, lostAfterTS, loss.LastTs, count)
+	return fmt.Sprintf("%s, with timestamps above %d and up to %d (partly applied transactions: %s); "+
+		"a transaction in that range may also be applied although it was aborted", text, lostAfterTS, loss.LastTs, count)
 }

@@ -14,6 +14,8 @@ type Replica struct {
 	// IsCurrent means that the replica is trusted, or that the operator has confirmed its node. Evidence of a lost state overrides it.
 	IsCurrent bool
 	IsDamaged bool
+	// RecordFloor is that of the applied entries, all of which are committed. It is 0 if the replica has reported none.
+	RecordFloor keyspace.Timestamp
 }
 
 // GroupPlan is the restart of one group.

@@ -30,6 +30,8 @@ type Plan struct {
 	Groups     []GroupPlan // Indexed by group. One without a surviving replica has only its Restart.
 	// UnreadableShards lose no entry, but have no readable copy. The map omits them, because a repair ends that state.
 	UnreadableShards []keyspace.GroupID
+	// CommittedFloors is that of settlement.Config.
+	CommittedFloors []keyspace.Timestamp
 }
 
 // NewPlan plans generation from the newest map and from at least one survivor.
@@ -59,10 +61,13 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 		if len(replicas) > 0 {
 			groupPlan = PlanGroup(replicas)
 		}
-		switch {
+		switch isLossy := !groupPlan.IsLossless || !groupPlan.coversGeneration(servedMap); {
 		case group == keyspace.MetadataGroup: // It holds no data of applications, and continues from the nodes' maps and the shards' records.
+			if isLossy {
+				skipLostAllocations(next, generation-newest.Generation)
+			}
 		case slices.Contains(lossyShards, group):
-		case !groupPlan.IsLossless || !groupPlan.coversGeneration(servedMap):
+		case isLossy:
 			lossyShards = append(lossyShards, group)
 		case !groupPlan.HasReadableCopy:
 			plan.UnreadableShards = append(plan.UnreadableShards, group)
@@ -72,7 +77,9 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 	}
 	slices.Sort(lossyShards)
 	next.PendingRecovery = &wire.PendingRecovery{LossyShards: lossyShards}
+	plan.CommittedFloors = listCommittedFloors(plan.Groups[1:], newest.PendingRecovery)
 	if clusterversion.GetActive(next) >= clusterversion.Version5 {
+		next.PendingRecovery.CommittedFloors = plan.CommittedFloors
 		for _, group := range plan.Groups {
 			next.PendingRecovery.SourceNodeIds = append(next.PendingRecovery.SourceNodeIds, keyspace.GetNodeID(group.Restart.SourceReplicaId))
 		}

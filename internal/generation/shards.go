@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/settlement"
 	"github.com/primakv/primakv/internal/wire"
@@ -26,7 +27,7 @@ func (r *Run) seal() {
 	r.updateMetadata(new(wire.RecoveryUpdate), func() {
 		r.settlement = settlement.New(settlement.Config{
 			Loop: r.config.Loop, Caller: r.config.Router, ShardCount: len(r.newestMap.Groups) - 1, Generation: r.promise.Generation, OracleFloor: r.newestMap.OracleFloor,
-			AbsentShards: r.damagedShards, LossyShards: r.result.LossyShards,
+			AbsentShards: r.damagedShards, LossyShards: r.result.LossyShards, CommittedFloors: r.plan.CommittedFloors,
 		})
 		r.settlement.Seal(r.continueAfter("seal", r.audit))
 	})
@@ -57,6 +58,11 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 		r.result.Loss.Shards = append(r.result.Loss.Shards, loss)
 	}
 	if r.config.AcceptsDataLoss {
+		if clusterversion.GetActive(r.newestMap) < clusterversion.Version5 {
+			for _, txn := range r.result.Loss.PartialTxns {
+				txn.IsAborted = false // The stored report then says that the outcome is unknown.
+			}
+		}
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_AddLoss{AddLoss: r.result.Loss}}, r.openAllShards)
 		return
 	}

@@ -36,15 +36,18 @@ func (r *Run) planWithConfirmation(generation uint64, confirmedIDs []uint32) *Pl
 }
 
 func describeSurvivor(nodeID uint32, inspection *wire.NodeInspection, isConfirmed bool) Survivor {
-	statusByGroup := map[keyspace.GroupID]*wire.ReplicaStatus{}
+	reportsByGroup := map[keyspace.GroupID]*wire.ReplicaReport{}
 	for _, replica := range inspection.Report.Replicas {
-		statusByGroup[replica.Status.Group] = replica.Status
+		reportsByGroup[replica.Status.Group] = replica
 	}
 	survivor, isRetired := Survivor{NodeID: nodeID, ClusterMap: inspection.ClusterMap}, slices.ContainsFunc(inspection.Promises, IsRetirement)
 	for _, log := range inspection.Logs {
-		status := statusByGroup[log.Group]
+		report := reportsByGroup[log.Group]
+		status := report.GetStatus()
 		isTrusted := status.GetReplicaId() == log.ReplicaId && !status.Recovering
-		survivor.Replicas = append(survivor.Replicas, Replica{ReplicaLog: log, IsCurrent: (isTrusted || isConfirmed) && !isRetired, IsDamaged: status.GetDamage() != ""})
+		survivor.Replicas = append(survivor.Replicas, Replica{
+			ReplicaLog: log, IsCurrent: (isTrusted || isConfirmed) && !isRetired, IsDamaged: status.GetDamage() != "", RecordFloor: report.GetShard().GetRecordFloor(),
+		})
 	}
 	return survivor
 }

@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -81,5 +83,21 @@ func (l *leader) updateRecovery(update *wire.RecoveryUpdate) *wire.Error {
 
 func (l *leader) proposeLosses(reports []*wire.LossReport) {
 	l.latestLosses, l.editProposal().Losses = reports, &wire.LossReports{Reports: reports}
-	l.editMap(func(*wire.ClusterMap) {})
+	l.editMap(func(next *wire.ClusterMap) {
+		if clusterversion.GetActive(next) >= clusterversion.Version5 {
+			next.Losses = reports
+		}
+	})
+}
+
+// loadLosses merges the reports of the log with those of the map. Either may lack some after a recovery or an upgrade.
+// That can bring back a report whose acknowledgement is lost, but never drops one.
+func (l *leader) loadLosses() {
+	stored, copies := l.state.Losses.GetReports(), l.latestMap.Losses
+	merged := slices.Concat(stored, copies)
+	slices.SortStableFunc(merged, func(a, b *wire.LossReport) int { return cmp.Compare(a.Generation, b.Generation) })
+	l.latestLosses = slices.CompactFunc(merged, func(a, b *wire.LossReport) bool { return a.Generation == b.Generation })
+	if count := len(l.latestLosses); count > len(stored) || count > len(copies) && clusterversion.GetActive(l.latestMap) >= clusterversion.Version5 {
+		l.proposeLosses(l.latestLosses)
+	}
 }

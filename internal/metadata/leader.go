@@ -45,11 +45,12 @@ func (l *leader) start() {
 	if l.latestMap.ReplicationFactor == 0 {
 		l.editMap(placement.SetReplicationFactor)
 	}
-	l.latestLosses = l.state.Losses.GetReports()
+	l.loadLosses()
 	l.inheritDowntimes()
 	l.config.Signer.GetOrCreateKey()
 	l.oracle = oracle.Start(l.config.Loop, l, l.config.Signer, max(l.state.OracleLimit, l.latestMap.OracleFloor))
 	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
+	l.skipAfterEarlierRestore()
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
 	l.startRestoreCheck()
 	l.tick()
@@ -82,6 +83,7 @@ func (l *leader) tick() {
 }
 
 func (l *leader) proposeRetention() {
+	l.retention.replicaFloor = l.findLowestReplicaFloor()
 	l.editProposal().Retention = l.retention.advance(l.config.Loop.Now(), l.oracle.Position(), clusterversion.GetActive(l.latestMap))
 }
 

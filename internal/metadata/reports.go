@@ -1,10 +1,12 @@
 package metadata
 
 import (
+	"math"
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/diskspace"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -52,6 +54,30 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		response.ClusterMap = l.state.ClusterMap
 	}
 	call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Report{Report: response}})
+}
+
+// findLowestReplicaFloor returns the lowest record floor that a node with an assigned shard has last reported for a replica
+// with data, or 0 if such a node has yet to report.
+func (l *leader) findLowestReplicaFloor() keyspace.Timestamp {
+	floor, isVisited := keyspace.Timestamp(math.MaxUint64), make([]bool, len(l.nodes))
+	for _, assigned := range l.latestMap.Groups[1:] {
+		for _, nodeID := range assigned.NodeIds {
+			report := l.nodes[nodeID-1].report
+			if report == nil {
+				return 0
+			}
+			if isVisited[nodeID-1] {
+				continue
+			}
+			isVisited[nodeID-1] = true
+			for _, replica := range report.Replicas {
+				if replica.GetStatus().GetGroup() != keyspace.MetadataGroup && replica.Status.LastIndex > 0 {
+					floor = min(floor, replica.Shard.GetRecordFloor())
+				}
+			}
+		}
+	}
+	return floor
 }
 
 func (l *leader) getReportAge(nodeID uint32) time.Duration {

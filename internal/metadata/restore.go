@@ -23,6 +23,17 @@ type restoreUpdates struct {
 	confirmedCount  int        // The first calls, which need no further confirmation.
 }
 
+func (l *leader) drawRestoreSkip() uint64 {
+	return minRestoreSkip + l.config.Loop.Rand().Uint64N(3*minRestoreSkip)
+}
+
+// skipAfterEarlierRestore makes the skip for a cluster that an earlier version has restored without one.
+func (l *leader) skipAfterEarlierRestore() {
+	if state := l.state.Restore; state.GetVersion() != 0 && !state.IsIncomplete && l.oracle.Position() < minRestoreSkip {
+		l.oracle.SkipTimestamps(l.drawRestoreSkip())
+	}
+}
+
 // handleSetRestoreState stores state if it is the successor of the latest one. It replies with the state
 // that is then committed, as a confirmed leader, so a call is also a linearizable read.
 func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) {
@@ -43,7 +54,7 @@ func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) 
 		state = state.CloneVT()
 		state.FirstTs = max(updates.proposedFirstTS, l.state.Restore.GetFirstTs())
 		if state.FirstTs == 0 && state.Phase == wire.RestorePhase_RESTORE_LOADING {
-			state.FirstTs = l.oracle.SkipTimestamps(minRestoreSkip + l.config.Loop.Rand().Uint64N(3*minRestoreSkip))
+			state.FirstTs = l.oracle.SkipTimestamps(l.drawRestoreSkip())
 		}
 		updates.proposedVersion, updates.proposedFirstTS, l.editProposal().Restore = state.Version, state.FirstTs, state
 	}

@@ -34,6 +34,7 @@ type retention struct {
 	// recordFloors holds the highest report of each shard, or 0 before the first. A report from any
 	// replica stays true, since it describes committed state and floors only rise.
 	recordFloors []keyspace.Timestamp
+	replicaFloor keyspace.Timestamp // See leader.findLowestReplicaFloor.
 }
 
 type pin struct {
@@ -110,7 +111,11 @@ func (r *retention) advance(now time.Duration, position keyspace.Timestamp, vers
 	// Every transaction below a horizon was decided by then, so its outcome is kept for the full
 	// retention after the decision, however long it ran.
 	outcomeHorizon := max(r.watermarks.GetOutcomeHorizon(), r.horizons.advance(clock, horizon))
+	secondaryHorizon := max(r.watermarks.GetSecondaryHorizon(), outcomeHorizon, min(horizon, r.replicaFloor))
 	r.watermarks = &wire.Watermarks{SafePoint: safePoint, Horizon: horizon, OutcomeHorizon: outcomeHorizon}
+	if version >= clusterversion.Version5 {
+		r.watermarks.SecondaryHorizon = &secondaryHorizon
+	}
 	return &wire.RetentionState{
 		Watermarks: r.watermarks, ClockNs: int64(clock), OracleSamples: r.oldPositions.samples, HorizonSamples: r.horizons.samples, Pins: r.replicatedPins,
 		Window: r.window,

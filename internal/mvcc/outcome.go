@@ -45,8 +45,14 @@ func (s *Store) GetOutcome(startTS Timestamp) (Outcome, bool) {
 func (s *Store) DropOutcomes(secondaryBelow, primaryBelow Timestamp) {
 	s.secondaryOutcomes.dropBelow(secondaryBelow)
 	s.primaryOutcomes.dropBelow(primaryBelow)
-	// Below secondaryBelow, only retries of finished transactions ask for a primary outcome.
-	s.primaryOutcomes.evictStored(0, secondaryBelow)
+	s.EvictOutcomes(secondaryBelow)
+}
+
+// EvictOutcomes frees the memory of the stored outcomes with a StartTS below finishedBelow, for which only retries of
+// finished transactions and recoveries ask.
+func (s *Store) EvictOutcomes(finishedBelow Timestamp) {
+	s.primaryOutcomes.evictStored(0, finishedBelow)
+	s.secondaryOutcomes.evictStored(0, finishedBelow)
 	s.reportUsage()
 }
 

@@ -22,7 +22,7 @@ func (n *Node) handleGetClusterMap(call rpc.Call) {
 	}
 	clusterMap := &wire.ClusterMap{ClusterId: current.ClusterId, Version: current.Version, Nodes: current.Nodes, ReplicationFactor: current.ReplicationFactor}
 	clusterMap.Generation, clusterMap.OracleFloor, clusterMap.PendingRecovery = current.Generation, current.OracleFloor, current.PendingRecovery
-	clusterMap.ClusterVersion, clusterMap.PendingClusterVersion = current.ClusterVersion, current.PendingClusterVersion
+	clusterMap.ClusterVersion, clusterMap.PendingClusterVersion, clusterMap.Losses = current.ClusterVersion, current.PendingClusterVersion, current.Losses
 	for _, assigned := range current.Groups {
 		clusterMap.Groups = append(clusterMap.Groups, &wire.Placement{NodeIds: assigned.NodeIds})
 	}

@@ -67,7 +67,8 @@ func (n *Node) probeSilentNode(address string) {
 }
 
 // retireIfExcluded takes a map of another generation. A node that has promised it waits for the run, or for the next.
-// One without data, which was joining during the recovery, has nothing to retire.
+// One without data, which was joining during the recovery, has nothing to retire. One that was leaving must keep its
+// identity, or its next start would join the cluster again.
 func (n *Node) retireIfExcluded(clusterMap *wire.ClusterMap) {
 	host, record := n.host.Load(), n.identity.record
 	if n.participant.isStarting || clusterMap.Generation <= record.ClusterMap.Generation || generation.IsAwaitedBy(clusterMap, record.Promises) {
@@ -81,6 +82,8 @@ func (n *Node) retireIfExcluded(clusterMap *wire.ClusterMap) {
 			n.retireDirectory()
 		case placement.FindAddress(clusterMap, n.config.Address).GetId() == record.NodeId:
 			n.startGeneration(host, clusterMap, nil, func() {})
+		case placement.FindNode(record.ClusterMap, record.NodeId).GetState() != wire.NodeState_ACTIVE:
+			n.retireDirectory()
 		default:
 			n.eraseIdentity()
 		}

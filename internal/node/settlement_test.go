@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/proof"
@@ -22,8 +23,13 @@ type settlementCluster struct {
 }
 
 func startSettlementCluster(t *testing.T) *settlementCluster {
+	return startSettlementClusterWith(t, Config{})
+}
+
+func startSettlementClusterWith(t *testing.T, config Config) *settlementCluster {
 	var signer proof.Signer // The proofs from before a recovery stay valid.
-	c := &settlementCluster{cluster: startCluster(t, 11, 2, Config{ProofKey: signer.GetOrCreateKey()})}
+	config.ProofKey = signer.GetOrCreateKey()
+	c := &settlementCluster{cluster: startCluster(t, 11, 2, config)}
 	c.coordinator = coordinator.New(coordinator.Config{Loop: c.scheduler, Router: c.client, ShardCount: 2, ClusterTag: coordinator.NewClusterTag("test")})
 	c.scheduler.Advance(2 * time.Second)
 	return c
@@ -188,22 +194,26 @@ func TestCommitPreparedWithoutItsPrimaryLockReleasesTheOthers(t *testing.T) {
 	c.loseEntries(1, func() { prepared = c.prepareTxn() })
 	require.Empty(t, c.runRecovery())
 	require.Empty(t, c.listWrittenShards(c.beginTxn()))
-	require.ErrorIs(t, c.commitPrepared(prepared), coordinator.ErrTxnAborted)
+	require.ErrorIs(t, c.commitPrepared(prepared), coordinator.ErrOutcomeUnknown, "the lost entries may include a commit")
 }
 
 func TestLostCommitIsRestoredFromASecondary(t *testing.T) {
 	c := startSettlementCluster(t)
 	prepared := c.prepareTxn()
-	c.loseEntries(1, func() { require.NoError(t, c.commitPrepared(prepared)) })
+	c.loseEntries(1, func() {
+		require.NoError(t, c.commitPrepared(prepared))
+		c.scheduler.Advance(30 * time.Second) // The horizon passes the transaction.
+	})
 	require.Empty(t, c.runRecovery())
 	require.Len(t, c.listWrittenShards(c.beginTxn()), 2)
 	require.ErrorContains(t, c.abortByID(prepared.ID), fmt.Sprint("committed at ", prepared.CommitTS))
 }
 
-// The secondary has dropped its record. The primary's shard has lost the commit, and possibly the prewrite.
+// The secondary has dropped its record, which cluster version 4 does beside a lagging replica too. The primary's shard has
+// lost the commit, and possibly the prewrite.
 func TestLostCommitWhoseRecordsAreCollectedIsNotReportedAsAborted(t *testing.T) {
 	for _, losesPrewrite := range []bool{false, true} {
-		c := startSettlementCluster(t)
+		c := startSettlementClusterWith(t, Config{Upgrade: UpgradeConfig{Versions: clusterversion.Range{Oldest: oldVersion, Latest: oldVersion}}})
 		var prepared coordinator.PreparedTxn
 		if !losesPrewrite {
 			prepared = c.prepareTxn()

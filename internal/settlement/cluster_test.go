@@ -27,7 +27,8 @@ type cluster struct {
 	signer                    proof.Signer
 	replicas                  []*replica // Indexed by shard - 1.
 	generation                uint64
-	absentShards, lossyShards []keyspace.GroupID // For the next Config.
+	absentShards, lossyShards []keyspace.GroupID   // For the next Config.
+	committedFloors           []keyspace.Timestamp // For the next Config. If nil, all surviving entries count as committed.
 	oracleTS                  keyspace.Timestamp
 	// requests holds every request so far if keepsRequests is set.
 	requests      []*wire.Request
@@ -71,13 +72,19 @@ func (c *cluster) startReplica(index int, log [][]byte) {
 func (c *cluster) beginGeneration(lostCounts map[keyspace.GroupID]int) *Settlement {
 	c.generation++
 	c.oracleTS += keyspace.RecoveryTimestampSkip
-	floor := c.oracleTS
+	floor, committedFloors := c.oracleTS, c.committedFloors
 	for index, r := range c.replicas {
 		r.isStopped = true
 		r.StopLeading()
 		c.startReplica(index, r.log[:len(r.log)-lostCounts[keyspace.GroupID(index+1)]])
+		if c.committedFloors == nil {
+			committedFloors = append(committedFloors, c.replicas[index].Report().RecordFloor)
+		}
 	}
-	return New(Config{Loop: c.loop, Caller: c, ShardCount: len(c.replicas), Generation: c.generation, OracleFloor: floor, AbsentShards: c.absentShards, LossyShards: c.lossyShards})
+	return New(Config{
+		Loop: c.loop, Caller: c, ShardCount: len(c.replicas), Generation: c.generation, OracleFloor: floor,
+		AbsentShards: c.absentShards, LossyShards: c.lossyShards, CommittedFloors: committedFloors,
+	})
 }
 
 func (c *cluster) runAfterDelay(callback func()) {

@@ -26,7 +26,8 @@ func (e *evidence) listShards(states ...wire.RecordState) (shards []keyspace.Gro
 // primaryShard describes the shard of a transaction's primary record.
 type primaryShard struct {
 	staysClosed bool
-	// mayLackRecord means that it may have lost entries that prepared or committed the transaction.
+	// mayLackRecord means that it may have lost entries that prepared or decided the transaction. Its own decision may then
+	// be one that a deposed leader has logged, and that only the recovery has committed.
 	mayLackRecord bool
 }
 
@@ -35,12 +36,17 @@ type verdict struct {
 	commitTS keyspace.Timestamp // 0 for an abort.
 	// isOutcomeUnknown means that the locks are removed, although a participant may have committed.
 	isOutcomeUnknown bool
-	undecidedShards  []keyspace.GroupID // They must store the decision.
-	lostShards       []keyspace.GroupID // They lack writes that the other participants have, or may have.
-	staleShards      []keyspace.GroupID // They have provably lost a committed entry.
+	// isCommitRefuted means that only the primary has committed, and that a secondary has the abort that it has lost.
+	isCommitRefuted bool
+	// isCommitUnconfirmed means that the records which could show such an abort are collected.
+	isCommitUnconfirmed bool
+	undecidedShards     []keyspace.GroupID // They must store the decision.
+	lostShards          []keyspace.GroupID // They lack writes that the other participants have, or may have.
+	staleShards         []keyspace.GroupID // They have provably lost a committed entry.
 }
 
-// decideTxn commits txn if any participant has committed it, because that participant had the primary's decision.
+// decideTxn commits txn if any participant has committed it, because that participant had the primary's decision. A secondary
+// learns only a decision that a quorum has logged, so its abort prevails over the commit of a primary that may lack entries.
 // It aborts txn otherwise, unless a shard that stays closed may hold that decision.
 //
 // Invariant: applying the verdict on some of its undecidedShards does not change its commitTS.
@@ -52,8 +58,15 @@ func decideTxn(txn *evidence, primary primaryShard) verdict {
 			primaryState = record.GetState()
 		}
 	}
+	mayBeFalseCommit := primary.mayLackRecord && primaryState == wire.RecordState_RECORD_COMMITTED && len(txn.listShards(wire.RecordState_RECORD_COMMITTED)) == 1
 	switch {
+	case mayBeFalseCommit && len(txn.listShards(wire.RecordState_RECORD_ABORTED)) > 0:
+		return verdict{
+			isCommitRefuted: true, undecidedShards: txn.listShards(wire.RecordState_RECORD_PREPARED), staleShards: []keyspace.GroupID{txn.PrimaryShard},
+			lostShards: slices.DeleteFunc(slices.Clone(txn.Participants), func(shard keyspace.GroupID) bool { return shard == txn.PrimaryShard }),
+		}
 	case result.commitTS != 0:
+		result.isCommitUnconfirmed = mayBeFalseCommit && len(txn.listShards(wire.RecordState_RECORD_COLLECTED)) > 0
 		// Every participant had logged its prewrite, and the primary its commit.
 		result.undecidedShards = txn.listShards(wire.RecordState_RECORD_PREPARED, wire.RecordState_RECORD_MISSING)
 		result.lostShards = txn.listShards(wire.RecordState_RECORD_MISSING, wire.RecordState_RECORD_ABORTED)
@@ -68,9 +81,8 @@ func decideTxn(txn *evidence, primary primaryShard) verdict {
 			result.undecidedShards = append(result.undecidedShards, txn.PrimaryShard)
 		}
 		// The horizon passes no lock, so a collected record means that the lock was decided in a lost entry.
-		result.isOutcomeUnknown = primaryState == wire.RecordState_RECORD_COLLECTED ||
-			primary.mayLackRecord && len(txn.listShards(wire.RecordState_RECORD_COLLECTED, wire.RecordState_RECORD_UNAVAILABLE)) > 0
-		if result.isOutcomeUnknown {
+		result.isOutcomeUnknown = primary.mayLackRecord || primaryState == wire.RecordState_RECORD_COLLECTED
+		if result.isOutcomeUnknown && len(txn.listShards(wire.RecordState_RECORD_COLLECTED, wire.RecordState_RECORD_UNAVAILABLE)) > 0 {
 			result.lostShards = txn.listShards(wire.RecordState_RECORD_PREPARED, wire.RecordState_RECORD_MISSING, wire.RecordState_RECORD_ABORTED)
 		}
 	}

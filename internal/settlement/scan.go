@@ -17,23 +17,28 @@ const batchRecordCount = 32 << 10
 type scan struct {
 	*Settlement
 	completeThroughTS []keyspace.Timestamp // As in wire.ListUnsettledRequest.
+	// lossyFloors holds the committed floors of the shards that were lossy at the start of the scan.
+	lossyFloors map[keyspace.GroupID]keyspace.Timestamp
 	// buffers holds, for each shard, the transactions that no batch has taken.
 	buffers map[keyspace.GroupID]*wire.UnsettledPage
 	visit   func(batch []*evidence, resume func())
 	done    func()
 }
 
-// scanUnsettled passes each transaction that has a lock, or whose prewrite a participant may have lost, to visit
-// once. The batches are in ascending order of start timestamp, and the next follows the call of resume.
+// scanUnsettled passes each transaction that has a lock, or that has committed although a participant may have lost its
+// prewrite or its decision, to visit once. The batches are in ascending order of start timestamp, and the next follows the call of resume.
 func (s *Settlement) scanUnsettled(visit func(batch []*evidence, resume func()), done func()) {
 	current := &scan{
-		Settlement: s, buffers: map[keyspace.GroupID]*wire.UnsettledPage{}, visit: visit, done: done,
+		Settlement: s, buffers: map[keyspace.GroupID]*wire.UnsettledPage{}, visit: visit, done: done, lossyFloors: map[keyspace.GroupID]keyspace.Timestamp{},
 		completeThroughTS: slices.Repeat([]keyspace.Timestamp{math.MaxUint64}, s.config.ShardCount),
 	}
 	// No shard has a lock below its record floor, or can have lost one.
 	minStartTS := keyspace.Timestamp(math.MaxUint64)
 	for shard, sealed := range s.sealed {
 		minStartTS, current.completeThroughTS[shard-1] = min(minStartTS, sealed.RecordFloor), sealed.CompleteThroughTs
+		if floor := s.getCommittedFloor(shard); s.isLossy(shard) { // Its later decisions may be those of a deposed leader.
+			minStartTS, current.completeThroughTS[shard-1], current.lossyFloors[shard] = min(minStartTS, floor), min(sealed.CompleteThroughTs, floor), floor
+		}
 	}
 	for shard := range s.sealed {
 		current.buffers[shard] = &wire.UnsettledPage{NextStartTs: minStartTS}
@@ -48,7 +53,7 @@ func (s *scan) fillBuffers() {
 		if buffer.NextStartTs == math.MaxUint64 || countRecords(buffer.Txns) >= pageSize {
 			return nil
 		}
-		list := &wire.ListUnsettledRequest{MinStartTs: buffer.NextStartTs, CompleteThroughTs: s.completeThroughTS, PageSize: uint32(pageSize)}
+		list := &wire.ListUnsettledRequest{MinStartTs: buffer.NextStartTs, CompleteThroughTs: s.listBounds(shard), PageSize: uint32(pageSize)}
 		return &wire.SettlementRequest{Step: &wire.SettlementRequest_ListUnsettled{ListUnsettled: list}}
 	}, func(shard keyspace.GroupID, response *wire.SettlementResponse) {
 		buffer := s.buffers[shard]
@@ -62,6 +67,20 @@ func (s *scan) fillBuffers() {
 		}
 		s.getRecords(batch, func() { s.visit(batch, resume) })
 	})
+}
+
+// listBounds returns the CompleteThroughTs for a request to shard. A lossy one lists every commit above its floor, because
+// the other participants may have aborted it.
+func (s *scan) listBounds(shard keyspace.GroupID) []keyspace.Timestamp {
+	floor, isLossy := s.lossyFloors[shard]
+	if !isLossy {
+		return s.completeThroughTS
+	}
+	bounds := make([]keyspace.Timestamp, len(s.completeThroughTS))
+	for index, bound := range s.completeThroughTS {
+		bounds[index] = min(bound, floor)
+	}
+	return bounds
 }
 
 func countRecords(txns []*wire.AuditedTxn) (count int) {

@@ -9,6 +9,7 @@
 package settlement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/internal/eventloop"
@@ -33,6 +34,9 @@ type Config struct {
 	AbsentShards []keyspace.GroupID
 	// LossyShards may have lost entries, whatever the audit finds.
 	LossyShards []keyspace.GroupID
+	// CommittedFloors is indexed by shard - 1. Each is a record floor from a committed prefix of the shard's log, so a transaction
+	// that starts below it has the same outcome in every continuation: in lost entries, and in those that only the recovery has committed.
+	CommittedFloors []keyspace.Timestamp
 }
 
 // Settlement is one run. The caller invokes Seal, Audit and Settle in that order, each after the success of the
@@ -43,6 +47,8 @@ type Settlement struct {
 	isStale   map[keyspace.GroupID]bool // A loss of the shard is proven.
 	hasDamage bool                      // A shard could not list all of its commits.
 	horizon   keyspace.Timestamp        // The highest of any shard.
+	// secondaryHorizon is the timestamp below which some shard has dropped its secondary records.
+	secondaryHorizon keyspace.Timestamp
 }
 
 // New returns a run that has sent nothing yet.
@@ -63,11 +69,12 @@ func (s *Settlement) Seal(done func(*wire.Error)) {
 		return &wire.SettlementRequest{Step: &wire.SettlementRequest_Seal{Seal: new(wire.SealRequest)}}
 	}, func(shard keyspace.GroupID, response *wire.SettlementResponse) {
 		s.sealed[shard], s.horizon = response.Sealed, max(s.horizon, response.Sealed.Horizon)
+		s.secondaryHorizon = max(s.secondaryHorizon, *cmp.Or(response.Sealed.SecondaryHorizon, &response.Sealed.Horizon))
 	}, func() { done(nil) })
 }
 
 // isBehindHorizon reports whether a replica of shard has once reported a higher record floor than its sealed log has.
-// That proves a loss, and lets the other shards drop the records of the lost transactions.
+// That proves a loss.
 func (s *Settlement) isBehindHorizon(shard keyspace.GroupID) bool {
 	return s.sealed[shard].GetRecordFloor() < s.horizon
 }
@@ -77,6 +84,11 @@ func (s *Settlement) lacksRecords() bool { return s.hasDamage || len(s.config.Ab
 
 func (s *Settlement) isLossy(shard keyspace.GroupID) bool {
 	return s.isStale[shard] || slices.Contains(s.config.LossyShards, shard)
+}
+
+// getCommittedFloor takes a sealed shard.
+func (s *Settlement) getCommittedFloor(shard keyspace.GroupID) keyspace.Timestamp {
+	return min(s.config.CommittedFloors[shard-1], s.sealed[shard].RecordFloor)
 }
 
 // AddLossyShards extends Config.LossyShards. It must precede Settle.
@@ -92,13 +104,14 @@ func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditRe
 	s.scanUnsettled(func(batch []*evidence, resume func()) {
 		for _, txn := range batch {
 			result := decideTxn(txn, s.describePrimary(txn, nil))
-			for _, shard := range result.staleShards {
+			report.IsIncomplete = report.IsIncomplete || result.isCommitUnconfirmed
+			for _, shard := range s.omitInformedShards(txn, result.staleShards) {
 				s.isStale[shard] = true
 			}
 			if len(result.lostShards) == 0 {
 				continue
 			}
-			partial := &wire.PartialTxn{StartTs: txn.StartTs, CommitTs: result.commitTS, Participants: txn.Participants, LostShards: result.lostShards}
+			partial := &wire.PartialTxn{StartTs: txn.StartTs, CommitTs: result.commitTS, Participants: txn.Participants, LostShards: result.lostShards, IsAborted: result.isCommitRefuted}
 			if report.PartialTxnCount++; report.PartialTxnCount <= maxReportedTxnCount {
 				report.PartialTxns = append(report.PartialTxns, partial)
 			}
@@ -109,9 +122,9 @@ func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditRe
 		resume()
 	}, func() {
 		for _, shard := range s.shards {
-			report.IsIncomplete = report.IsIncomplete || s.isBehindHorizon(shard) || s.lacksRecords()
+			report.IsIncomplete = report.IsIncomplete || s.sealed[shard].RecordFloor < s.secondaryHorizon || s.lacksRecords()
 			s.isStale[shard] = s.isStale[shard] || s.sealed[shard].IsStale || s.isBehindHorizon(shard)
-			if report.LostAfterTs[shard-1] = s.sealed[shard].LostAfterTs; s.isStale[shard] {
+			if report.LostAfterTs[shard-1] = s.getCommittedFloor(shard); s.isStale[shard] {
 				report.StaleShards = append(report.StaleShards, shard)
 			}
 		}
@@ -119,11 +132,21 @@ func (s *Settlement) Audit(visit func(*wire.PartialTxn), done func(*wire.AuditRe
 	})
 }
 
+// omitInformedShards removes the shards that have aborted txn from staleShards, if one of those is lossy. That one may hold the
+// primary record, whose abort the others have followed without losing an entry.
+func (s *Settlement) omitInformedShards(txn *evidence, staleShards []keyspace.GroupID) []keyspace.GroupID {
+	aborted := txn.listShards(wire.RecordState_RECORD_ABORTED)
+	if !slices.ContainsFunc(aborted, s.isLossy) {
+		return staleShards
+	}
+	return slices.DeleteFunc(slices.Clone(staleShards), func(shard keyspace.GroupID) bool { return slices.Contains(aborted, shard) && !s.isLossy(shard) })
+}
+
 func (s *Settlement) describePrimary(txn *evidence, closed []keyspace.GroupID) primaryShard {
 	shard := txn.PrimaryShard
 	return primaryShard{
 		staysClosed:   slices.Contains(closed, shard),
-		mayLackRecord: s.sealed[shard].GetRecordFloor() <= txn.StartTs && (s.isLossy(shard) || s.isBehindHorizon(shard)),
+		mayLackRecord: s.sealed[shard] != nil && s.getCommittedFloor(shard) <= txn.StartTs && (s.isLossy(shard) || s.isBehindHorizon(shard)),
 	}
 }
 
@@ -159,10 +182,8 @@ func (s *Settlement) reopenShards(closed []keyspace.GroupID, done func()) {
 			return nil
 		}
 		reopen := &wire.ReopenRequest{MinStartTs: s.config.OracleFloor}
-		if s.isLossy(shard) && s.lacksRecords() {
-			reopen.LostOutcomeHorizon = s.config.OracleFloor
-		} else if s.isBehindHorizon(shard) {
-			reopen.LostOutcomeHorizon = s.horizon
+		if s.isLossy(shard) {
+			reopen.LostOutcomeStartTs, reopen.LostOutcomeHorizon = s.getCommittedFloor(shard), s.config.OracleFloor
 		}
 		return &wire.SettlementRequest{Step: &wire.SettlementRequest_Reopen{Reopen: reopen}}
 	}, nil, done)

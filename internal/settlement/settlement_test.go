@@ -127,13 +127,14 @@ func (h *history) checkTxn(txn *testTxn) {
 			h.coverage["partial"]++
 		}
 	case wire.TxnState_ABORTED:
+		require.False(h.t, txn.isAcknowledged, label)
 		require.Equal(h.t, txn.participants, lacking, label)
 		require.Nil(h.t, partial, label)
 		h.coverage["aborted"]++
 	default:
 		require.Equal(h.t, wire.ErrorCode_TXN_TOO_OLD, response.Error.GetCode(), label)
 		require.True(h.t, h.isLossy[txn.primaryShard], label)
-		require.True(h.t, h.isIncomplete, label)
+		require.True(h.t, h.isIncomplete || len(lacking) == len(txn.participants), label)
 		h.coverage[fmt.Sprint("unknown, reported=", partial != nil)]++
 	}
 }

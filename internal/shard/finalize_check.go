@@ -15,8 +15,8 @@ import (
 
 // buildRecordResponse returns a response with the record of id and err, which may be nil.
 func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err *wire.Error) *wire.Response {
-	if record.AbortReason.GetIsOutcomeUnknown() {
-		return &wire.Response{Error: rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "a recovery has lost the outcome of txn %v, which other shards may have committed", id)}
+	if l.state.IsOutcomeLost(id, record) {
+		return &wire.Response{Error: rpc.Errorf(wire.ErrorCode_TXN_TOO_OLD, "a recovery has lost the outcome of txn %v, which may have committed", id)}
 	}
 	response := l.responses.buildStatus(record, err)
 	if record.IsDecided() && l.state.HoldsKey(id.Primary) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -11,8 +12,13 @@ func (s *Shard) SetWatermarks(watermarks *wire.Watermarks) {
 	}
 	current := s.state.Watermarks()
 	hasRisen := watermarks.GetSafePoint() > current.SafePoint || watermarks.GetHorizon() > current.Horizon ||
-		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon
-	if hasRisen {
-		s.leader.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
+		watermarks.GetOutcomeHorizon() > current.OutcomeHorizon || watermarks.GetSecondaryHorizon() > s.state.GetSecondaryHorizon()
+	if !hasRisen {
+		return
 	}
+	if s.ClusterVersion() < clusterversion.Version5 {
+		watermarks = watermarks.CloneVT()
+		watermarks.SecondaryHorizon = nil
+	}
+	s.leader.propose(&wire.ShardCommand{Watermarks: watermarks}, newInternalRequest(new(wire.Request)))
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
@@ -72,11 +73,26 @@ func (l *leader) handleSettlement(r request, settlement *wire.SettlementRequest)
 		next := l.seal.CloneVT()
 		if next.IsSealed {
 			next.IsSealed, next.IsStale, next.MinStartTs = false, false, max(next.MinStartTs, step.Reopen.GetMinStartTs())
-			next.LostOutcomeHorizon = max(next.LostOutcomeHorizon, step.Reopen.GetLostOutcomeHorizon())
+			l.extendLostOutcomes(next, step.Reopen)
 		}
 		l.proposeSeal(next, r)
 	default:
 		r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the settlement request for shard %d has no step", l.config.Group))
+	}
+}
+
+// extendLostOutcomes adds the range of reopen to that of next, together with any gap between them.
+func (l *leader) extendLostOutcomes(next *wire.SealState, reopen *wire.ReopenRequest) {
+	if reopen.GetLostOutcomeHorizon() == 0 {
+		return
+	}
+	startTS := reopen.LostOutcomeStartTs
+	if next.LostOutcomeHorizon > l.state.Watermarks().OutcomeHorizon {
+		startTS = min(startTS, next.LostOutcomeStartTs)
+	}
+	next.LostOutcomeHorizon = max(next.LostOutcomeHorizon, reopen.LostOutcomeHorizon)
+	if l.ClusterVersion() >= clusterversion.Version5 {
+		next.LostOutcomeStartTs = max(startTS, 1)
 	}
 }
 
@@ -108,12 +124,14 @@ func (l *leader) completeSeal(r request) {
 		r.Reply(new(wire.Response))
 		return
 	}
+	recordFloor := l.locks.GetOldestStartTS(max(l.state.Watermarks().SafePoint, l.state.Seal().MinStartTs))
 	replyToSettlement(r, &wire.SettlementResponse{Sealed: &wire.SealedShard{
 		CompleteThroughTs: l.state.Seal().CompleteThroughTs,
-		RecordFloor:       l.locks.GetOldestStartTS(max(l.state.Watermarks().SafePoint, l.state.Seal().MinStartTs)),
+		RecordFloor:       recordFloor,
 		IsStale:           l.state.Seal().IsStale,
 		Horizon:           l.state.Watermarks().Horizon,
-		LostAfterTs:       l.locks.GetOldestStartTS(l.state.Seal().CompleteThroughTs),
+		SecondaryHorizon:  new(l.state.GetSecondaryHorizon()),
+		LostAfterTs:       recordFloor,
 	}})
 }
 

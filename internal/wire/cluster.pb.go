@@ -740,7 +740,7 @@ type Watermarks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Reads, prewrites and validations that start below safe_point are refused.
 	SafePoint uint64 `protobuf:"varint,1,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	// No shard has or accepts a prepared record below horizon. Secondary records below it are dropped.
+	// No shard has or accepts a prepared record below horizon.
 	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Primary records below outcome_horizon are dropped.
 	OutcomeHorizon uint64 `protobuf:"varint,3,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
@@ -759,8 +759,11 @@ type Watermarks struct {
 	// The highest start_ts of a prewrite that took a lock and is not a restore's, or the legacy_recovery_fence at that prewrite
 	// if that is higher. Only a shard has it.
 	ApplicationWriteTs uint64 `protobuf:"varint,40,opt,name=application_write_ts,json=applicationWriteTs,proto3" json:"application_write_ts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Secondary records below it are dropped. It trails horizon while a replica lags, because a recovery from that replica
+	// needs them. Before cluster version 5 it is absent, and horizon applies instead.
+	SecondaryHorizon *uint64 `protobuf:"varint,41,opt,name=secondary_horizon,json=secondaryHorizon,proto3,oneof" json:"secondary_horizon,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
@@ -863,6 +866,13 @@ func (x *Watermarks) GetApplicationWriteTs() uint64 {
 	return 0
 }
 
+func (x *Watermarks) GetSecondaryHorizon() uint64 {
+	if x != nil && x.SecondaryHorizon != nil {
+		return *x.SecondaryHorizon
+	}
+	return 0
+}
+
 type GetClusterMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The response is empty unless the map has more nodes than this, removed ones included.
@@ -924,6 +934,8 @@ type ClusterMap struct {
 	// Rises with each recovery. See package generation.
 	Generation      uint64           `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
 	PendingRecovery *PendingRecovery `protobuf:"bytes,14,opt,name=pending_recovery,json=pendingRecovery,proto3" json:"pending_recovery,omitempty"`
+	// A copy of MetadataState.losses, which outlasts the loss of the metadata group. It is empty before cluster version 5.
+	Losses []*LossReport `protobuf:"bytes,15,rep,name=losses,proto3" json:"losses,omitempty"`
 	// The formats that the cluster may use; see package clusterversion. It only rises, and 0 means clusterversion.Base.
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unless 0: the next cluster_version, which takes effect once every node's data directory refuses earlier binaries.
@@ -1014,6 +1026,13 @@ func (x *ClusterMap) GetGeneration() uint64 {
 func (x *ClusterMap) GetPendingRecovery() *PendingRecovery {
 	if x != nil {
 		return x.PendingRecovery
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetLosses() []*LossReport {
+	if x != nil {
+		return x.Losses
 	}
 	return nil
 }
@@ -4063,7 +4082,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\frestore_load\x18\x02 \x01(\x04R\vrestoreLoad\x12)\n" +
 	"\x10restore_checksum\x18\x03 \x01(\x06R\x0frestoreChecksum\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x120\n" +
-	"\x14application_write_ts\x18\x05 \x01(\x04R\x12applicationWriteTs\"\x91\x03\n" +
+	"\x14application_write_ts\x18\x05 \x01(\x04R\x12applicationWriteTs\"\xd9\x03\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -4077,9 +4096,11 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"restoreEnd\x12!\n" +
 	"\frestore_load\x18\x1e \x01(\x04R\vrestoreLoad\x12)\n" +
 	"\x10restore_checksum\x18\x1f \x01(\x06R\x0frestoreChecksum\x120\n" +
-	"\x14application_write_ts\x18( \x01(\x04R\x12applicationWriteTs\"@\n" +
+	"\x14application_write_ts\x18( \x01(\x04R\x12applicationWriteTs\x120\n" +
+	"\x11secondary_horizon\x18) \x01(\x04H\x00R\x10secondaryHorizon\x88\x01\x01B\x14\n" +
+	"\x12_secondary_horizon\"@\n" +
 	"\x14GetClusterMapRequest\x12(\n" +
-	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\xc9\x03\n" +
+	"\x10known_node_count\x18\x01 \x01(\rR\x0eknownNodeCount\"\xfb\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -4092,7 +4113,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\r \x01(\x04R\n" +
 	"generation\x12H\n" +
-	"\x10pending_recovery\x18\x0e \x01(\v2\x1d.primakv.wire.PendingRecoveryR\x0fpendingRecovery\x12'\n" +
+	"\x10pending_recovery\x18\x0e \x01(\v2\x1d.primakv.wire.PendingRecoveryR\x0fpendingRecovery\x120\n" +
+	"\x06losses\x18\x0f \x03(\v2\x18.primakv.wire.LossReportR\x06losses\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\x126\n" +
 	"\x17pending_cluster_version\x18[ \x01(\rR\x15pendingClusterVersionJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\r\"s\n" +
@@ -4427,18 +4449,18 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*RetentionState)(nil),           // 48: primakv.wire.RetentionState
 	(*TimestampSample)(nil),          // 49: primakv.wire.TimestampSample
 	(*PendingRecovery)(nil),          // 50: primakv.wire.PendingRecovery
-	(*RecoveryUpdate)(nil),           // 51: primakv.wire.RecoveryUpdate
-	(*FinalizeUpgradeRequest)(nil),   // 52: primakv.wire.FinalizeUpgradeRequest
-	(*NodeVersion)(nil),              // 53: primakv.wire.NodeVersion
-	(*GenerationPromise)(nil),        // 54: primakv.wire.GenerationPromise
-	(*DiskSpace)(nil),                // 55: primakv.wire.DiskSpace
-	(*NodeHealth)(nil),               // 56: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 57: primakv.wire.ReplicaStatus
-	(*FreezeRequest)(nil),            // 58: primakv.wire.FreezeRequest
-	(*ReplicaLog)(nil),               // 59: primakv.wire.ReplicaLog
-	(*GroupRestart)(nil),             // 60: primakv.wire.GroupRestart
-	(*UpgradeStatus)(nil),            // 61: primakv.wire.UpgradeStatus
-	(*LossReport)(nil),               // 62: primakv.wire.LossReport
+	(*LossReport)(nil),               // 51: primakv.wire.LossReport
+	(*RecoveryUpdate)(nil),           // 52: primakv.wire.RecoveryUpdate
+	(*FinalizeUpgradeRequest)(nil),   // 53: primakv.wire.FinalizeUpgradeRequest
+	(*NodeVersion)(nil),              // 54: primakv.wire.NodeVersion
+	(*GenerationPromise)(nil),        // 55: primakv.wire.GenerationPromise
+	(*DiskSpace)(nil),                // 56: primakv.wire.DiskSpace
+	(*NodeHealth)(nil),               // 57: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 58: primakv.wire.ReplicaStatus
+	(*FreezeRequest)(nil),            // 59: primakv.wire.FreezeRequest
+	(*ReplicaLog)(nil),               // 60: primakv.wire.ReplicaLog
+	(*GroupRestart)(nil),             // 61: primakv.wire.GroupRestart
+	(*UpgradeStatus)(nil),            // 62: primakv.wire.UpgradeStatus
 	(*LossReports)(nil),              // 63: primakv.wire.LossReports
 }
 var file_wire_cluster_proto_depIdxs = []int32{
@@ -4446,88 +4468,89 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	14, // 1: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
 	15, // 2: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
 	50, // 3: primakv.wire.ClusterMap.pending_recovery:type_name -> primakv.wire.PendingRecovery
-	1,  // 4: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
-	18, // 5: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
-	20, // 6: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
-	21, // 7: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
-	24, // 8: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	35, // 9: primakv.wire.AdminRequest.recovery:type_name -> primakv.wire.RecoveryRequest
-	38, // 10: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
-	22, // 11: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
-	25, // 12: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	33, // 13: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	34, // 14: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	40, // 15: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	51, // 16: primakv.wire.AdminRequest.update_recovery:type_name -> primakv.wire.RecoveryUpdate
-	52, // 17: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
-	19, // 18: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
-	25, // 19: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	36, // 20: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
-	39, // 21: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	32, // 22: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	13, // 23: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 24: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 25: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	53, // 26: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
-	13, // 27: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 28: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	13, // 29: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	54, // 30: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
-	26, // 31: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	55, // 32: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
-	56, // 33: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	53, // 34: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	57, // 35: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	27, // 36: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	28, // 37: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	30, // 38: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	31, // 39: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	29, // 40: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	29, // 41: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	29, // 42: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	11, // 43: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	13, // 44: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	53, // 45: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
-	1,  // 46: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	58, // 47: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
-	54, // 48: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
-	37, // 49: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
-	25, // 50: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
-	13, // 51: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
-	54, // 52: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
-	59, // 53: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	54, // 54: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	13, // 55: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	60, // 56: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	42, // 57: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	43, // 58: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	43, // 59: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	11, // 60: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	44, // 61: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	61, // 62: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	62, // 63: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 64: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	56, // 65: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	55, // 66: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
-	53, // 67: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	57, // 68: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	27, // 69: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	13, // 70: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	48, // 71: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 72: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	46, // 73: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	63, // 74: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	47, // 75: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	11, // 76: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	49, // 77: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	49, // 78: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	7,  // 79: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	49, // 80: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	51, // 4: primakv.wire.ClusterMap.losses:type_name -> primakv.wire.LossReport
+	1,  // 5: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
+	18, // 6: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
+	20, // 7: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
+	21, // 8: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
+	24, // 9: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
+	35, // 10: primakv.wire.AdminRequest.recovery:type_name -> primakv.wire.RecoveryRequest
+	38, // 11: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	22, // 12: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
+	25, // 13: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
+	33, // 14: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	34, // 15: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	40, // 16: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	52, // 17: primakv.wire.AdminRequest.update_recovery:type_name -> primakv.wire.RecoveryUpdate
+	53, // 18: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
+	19, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
+	25, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
+	36, // 21: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
+	39, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	32, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	13, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 26: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	54, // 27: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
+	13, // 28: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 29: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	13, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 31: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
+	26, // 32: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	56, // 33: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
+	57, // 34: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	54, // 35: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	58, // 36: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	27, // 37: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	28, // 38: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	30, // 39: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	31, // 40: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	29, // 41: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	29, // 42: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	29, // 43: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	11, // 44: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	13, // 45: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	54, // 46: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 47: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	59, // 48: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
+	55, // 49: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
+	37, // 50: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
+	25, // 51: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	13, // 52: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 53: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	60, // 54: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	55, // 55: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	13, // 56: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	61, // 57: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	42, // 58: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	43, // 59: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	43, // 60: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 61: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	44, // 62: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	62, // 63: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	51, // 64: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 65: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	57, // 66: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	56, // 67: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	54, // 68: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	58, // 69: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 70: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 71: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	48, // 72: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 73: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	46, // 74: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	63, // 75: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	47, // 76: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 77: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	49, // 78: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	49, // 79: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	7,  // 80: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	49, // 81: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4540,6 +4563,7 @@ func file_wire_cluster_proto_init() {
 	file_wire_raft_proto_init()
 	file_wire_upgrade_proto_init()
 	file_wire_cluster_proto_msgTypes[0].OneofWrappers = []any{}
+	file_wire_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	file_wire_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*AdminRequest_Probe)(nil),
 		(*AdminRequest_PrepareCluster)(nil),

@@ -197,6 +197,10 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.RestoreLoad = m.RestoreLoad
 	r.RestoreChecksum = m.RestoreChecksum
 	r.ApplicationWriteTs = m.ApplicationWriteTs
+	if rhs := m.SecondaryHorizon; rhs != nil {
+		tmpVal := *rhs
+		r.SecondaryHorizon = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -251,6 +255,13 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Groups = tmpContainer
+	}
+	if rhs := m.Losses; rhs != nil {
+		tmpContainer := make([]*LossReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Losses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1819,6 +1830,13 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SecondaryHorizon != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SecondaryHorizon))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ApplicationWriteTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplicationWriteTs))
 		i--
@@ -1960,6 +1978,18 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd0
+	}
+	if len(m.Losses) > 0 {
+		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7a
+		}
 	}
 	if m.PendingRecovery != nil {
 		size, err := m.PendingRecovery.MarshalToSizedBufferVT(dAtA[:i])
@@ -5136,6 +5166,9 @@ func (m *Watermarks) SizeVT() (n int) {
 	if m.ApplicationWriteTs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplicationWriteTs))
 	}
+	if m.SecondaryHorizon != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SecondaryHorizon))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5190,6 +5223,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.PendingRecovery != nil {
 		l = m.PendingRecovery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Losses) > 0 {
+		for _, e := range m.Losses {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
@@ -7578,6 +7617,26 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryHorizon", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecondaryHorizon = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7908,6 +7967,40 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				m.PendingRecovery = &PendingRecovery{}
 			}
 			if err := m.PendingRecovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Losses = append(m.Losses, &LossReport{})
+			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16009,6 +16102,26 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryHorizon", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecondaryHorizon = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16343,6 +16456,40 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.PendingRecovery = &PendingRecovery{}
 			}
 			if err := m.PendingRecovery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Losses = append(m.Losses, &LossReport{})
+			if err := m.Losses[len(m.Losses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -428,8 +428,11 @@ type PendingRecovery struct {
 	LossyShards []uint32 `protobuf:"varint,1,rep,packed,name=lossy_shards,json=lossyShards,proto3" json:"lossy_shards,omitempty"`
 	// The node of each GroupRestart.source_replica_id, indexed by group. It is empty before cluster version 5.
 	SourceNodeIds []uint32 `protobuf:"varint,2,rep,packed,name=source_node_ids,json=sourceNodeIds,proto3" json:"source_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lowest record floor that a source had applied before a run of this recovery committed the rest of its log, indexed
+	// by shard - 1. It is empty before cluster version 5.
+	CommittedFloors []uint64 `protobuf:"varint,3,rep,packed,name=committed_floors,json=committedFloors,proto3" json:"committed_floors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PendingRecovery) Reset() {
@@ -472,6 +475,13 @@ func (x *PendingRecovery) GetLossyShards() []uint32 {
 func (x *PendingRecovery) GetSourceNodeIds() []uint32 {
 	if x != nil {
 		return x.SourceNodeIds
+	}
+	return nil
+}
+
+func (x *PendingRecovery) GetCommittedFloors() []uint64 {
+	if x != nil {
+		return x.CommittedFloors
 	}
 	return nil
 }
@@ -755,7 +765,7 @@ type ShardLoss struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The records of other shards show a loss. Otherwise one is only possible.
 	IsProven bool `protobuf:"varint,2,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
-	// Every lost commit has a timestamp in (lost_after_ts, LossReport.last_ts].
+	// As in AuditReport.
 	LostAfterTs   uint64 `protobuf:"varint,3,opt,name=lost_after_ts,json=lostAfterTs,proto3" json:"lost_after_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -898,10 +908,11 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x19\n" +
-	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\"\\\n" +
+	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\"\x87\x01\n" +
 	"\x0fPendingRecovery\x12!\n" +
 	"\flossy_shards\x18\x01 \x03(\rR\vlossyShards\x12&\n" +
-	"\x0fsource_node_ids\x18\x02 \x03(\rR\rsourceNodeIds\"\xb0\x02\n" +
+	"\x0fsource_node_ids\x18\x02 \x03(\rR\rsourceNodeIds\x12)\n" +
+	"\x10committed_floors\x18\x03 \x03(\x04R\x0fcommittedFloors\"\xb0\x02\n" +
 	"\x0eRecoveryUpdate\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

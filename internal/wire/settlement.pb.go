@@ -331,12 +331,14 @@ type SealedShard struct {
 	RecordFloor uint64 `protobuf:"varint,2,opt,name=record_floor,json=recordFloor,proto3" json:"record_floor,omitempty"`
 	// As in Watermarks.
 	Horizon uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	// Every commit that would follow the end of the shard's log has a higher timestamp.
+	// Equals record_floor. Only the command of cluster version 4 reads it.
 	LostAfterTs uint64 `protobuf:"varint,4,opt,name=lost_after_ts,json=lostAfterTs,proto3" json:"lost_after_ts,omitempty"`
 	// As in SealState.
-	IsStale       bool `protobuf:"varint,5,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStale bool `protobuf:"varint,5,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	// As in Watermarks.
+	SecondaryHorizon *uint64 `protobuf:"varint,6,opt,name=secondary_horizon,json=secondaryHorizon,proto3,oneof" json:"secondary_horizon,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SealedShard) Reset() {
@@ -402,6 +404,13 @@ func (x *SealedShard) GetIsStale() bool {
 		return x.IsStale
 	}
 	return false
+}
+
+func (x *SealedShard) GetSecondaryHorizon() uint64 {
+	if x != nil && x.SecondaryHorizon != nil {
+		return *x.SecondaryHorizon
+	}
+	return 0
 }
 
 // ListUnsettledRequest asks for the transactions that have a lock on the shard, or that it has committed above
@@ -828,6 +837,8 @@ type ReopenRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	MinStartTs         uint64                 `protobuf:"varint,1,opt,name=min_start_ts,json=minStartTs,proto3" json:"min_start_ts,omitempty"`
 	LostOutcomeHorizon uint64                 `protobuf:"varint,2,opt,name=lost_outcome_horizon,json=lostOutcomeHorizon,proto3" json:"lost_outcome_horizon,omitempty"`
+	// Extends the range of SealState downward instead. It is ignored if lost_outcome_horizon is 0.
+	LostOutcomeStartTs uint64 `protobuf:"varint,3,opt,name=lost_outcome_start_ts,json=lostOutcomeStartTs,proto3" json:"lost_outcome_start_ts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -876,6 +887,13 @@ func (x *ReopenRequest) GetLostOutcomeHorizon() uint64 {
 	return 0
 }
 
+func (x *ReopenRequest) GetLostOutcomeStartTs() uint64 {
+	if x != nil {
+		return x.LostOutcomeStartTs
+	}
+	return 0
+}
+
 // SealState is what recoveries have stored in a shard. As a command, it replaces that state.
 type SealState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -890,9 +908,12 @@ type SealState struct {
 	// Like Watermarks.outcome_horizon for a transaction without a primary record, but it drops no record.
 	LostOutcomeHorizon uint64 `protobuf:"varint,5,opt,name=lost_outcome_horizon,json=lostOutcomeHorizon,proto3" json:"lost_outcome_horizon,omitempty"`
 	// An audit has proved a loss, whose evidence the later decisions may have erased. Reopening clears it.
-	IsStale       bool `protobuf:"varint,6,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStale bool `protobuf:"varint,6,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	// Unless 0, lost_outcome_horizon applies only from this timestamp on, and there also to an aborted primary record, which may
+	// be a deposed leader's. It is 0 before cluster version 5.
+	LostOutcomeStartTs uint64 `protobuf:"varint,7,opt,name=lost_outcome_start_ts,json=lostOutcomeStartTs,proto3" json:"lost_outcome_start_ts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SealState) Reset() {
@@ -967,12 +988,20 @@ func (x *SealState) GetIsStale() bool {
 	return false
 }
 
+func (x *SealState) GetLostOutcomeStartTs() uint64 {
+	if x != nil {
+		return x.LostOutcomeStartTs
+	}
+	return 0
+}
+
 // AuditReport is the result of comparing the records of all sealed shards.
 type AuditReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that have provably lost committed entries, in ascending order.
 	StaleShards []uint32 `protobuf:"varint,1,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
-	// Indexed by shard - 1. Every commit that a shard has lost has a timestamp in (lost_after_ts, last_ts].
+	// Indexed by shard - 1. A transaction whose outcome a loss of the shard may have changed starts at or above
+	// lost_after_ts, and commits in (lost_after_ts, last_ts].
 	LostAfterTs     []uint64 `protobuf:"varint,2,rep,packed,name=lost_after_ts,json=lostAfterTs,proto3" json:"lost_after_ts,omitempty"`
 	LastTs          uint64   `protobuf:"varint,3,opt,name=last_ts,json=lastTs,proto3" json:"last_ts,omitempty"`
 	PartialTxnCount uint64   `protobuf:"varint,4,opt,name=partial_txn_count,json=partialTxnCount,proto3" json:"partial_txn_count,omitempty"`
@@ -1064,7 +1093,10 @@ type PartialTxn struct {
 	CommitTs     uint64   `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	Participants []uint32 `protobuf:"varint,3,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// The participants that lack its writes.
-	LostShards    []uint32 `protobuf:"varint,4,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	LostShards []uint32 `protobuf:"varint,4,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	// It was aborted, but the recovery has applied a commit from the log of a deposed leader on the other participants.
+	// commit_ts is 0. A stored report has this field only from cluster version 5 on.
+	IsAborted     bool `protobuf:"varint,5,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1159,13 @@ func (x *PartialTxn) GetLostShards() []uint32 {
 	return nil
 }
 
+func (x *PartialTxn) GetIsAborted() bool {
+	if x != nil {
+		return x.IsAborted
+	}
+	return false
+}
+
 var File_wire_settlement_proto protoreflect.FileDescriptor
 
 const file_wire_settlement_proto_rawDesc = "" +
@@ -1147,13 +1186,15 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\x06sealed\x18\x01 \x01(\v2\x19.primakv.wire.SealedShardR\x06sealed\x129\n" +
 	"\tunsettled\x18\x02 \x01(\v2\x1b.primakv.wire.UnsettledPageR\tunsettled\x125\n" +
 	"\arecords\x18\x03 \x03(\v2\x1b.primakv.wire.AuditedRecordR\arecords\"\r\n" +
-	"\vSealRequest\"\xb9\x01\n" +
+	"\vSealRequest\"\x81\x02\n" +
 	"\vSealedShard\x12.\n" +
 	"\x13complete_through_ts\x18\x01 \x01(\x04R\x11completeThroughTs\x12!\n" +
 	"\frecord_floor\x18\x02 \x01(\x04R\vrecordFloor\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\"\n" +
 	"\rlost_after_ts\x18\x04 \x01(\x04R\vlostAfterTs\x12\x19\n" +
-	"\bis_stale\x18\x05 \x01(\bR\aisStale\"\x85\x01\n" +
+	"\bis_stale\x18\x05 \x01(\bR\aisStale\x120\n" +
+	"\x11secondary_horizon\x18\x06 \x01(\x04H\x00R\x10secondaryHorizon\x88\x01\x01B\x14\n" +
+	"\x12_secondary_horizon\"\x85\x01\n" +
 	"\x14ListUnsettledRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x12.\n" +
@@ -1182,11 +1223,12 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"SettledTxn\x12*\n" +
 	"\x03txn\x18\x01 \x01(\v2\x18.primakv.wire.AuditedTxnR\x03txn\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12,\n" +
-	"\x12is_outcome_unknown\x18\x03 \x01(\bR\x10isOutcomeUnknown\"c\n" +
+	"\x12is_outcome_unknown\x18\x03 \x01(\bR\x10isOutcomeUnknown\"\x96\x01\n" +
 	"\rReopenRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x120\n" +
-	"\x14lost_outcome_horizon\x18\x02 \x01(\x04R\x12lostOutcomeHorizon\"\xe7\x01\n" +
+	"\x14lost_outcome_horizon\x18\x02 \x01(\x04R\x12lostOutcomeHorizon\x121\n" +
+	"\x15lost_outcome_start_ts\x18\x03 \x01(\x04R\x12lostOutcomeStartTs\"\x9a\x02\n" +
 	"\tSealState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1196,21 +1238,24 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\fmin_start_ts\x18\x04 \x01(\x04R\n" +
 	"minStartTs\x120\n" +
 	"\x14lost_outcome_horizon\x18\x05 \x01(\x04R\x12lostOutcomeHorizon\x12\x19\n" +
-	"\bis_stale\x18\x06 \x01(\bR\aisStale\"\xfb\x01\n" +
+	"\bis_stale\x18\x06 \x01(\bR\aisStale\x121\n" +
+	"\x15lost_outcome_start_ts\x18\a \x01(\x04R\x12lostOutcomeStartTs\"\xfb\x01\n" +
 	"\vAuditReport\x12!\n" +
 	"\fstale_shards\x18\x01 \x03(\rR\vstaleShards\x12\"\n" +
 	"\rlost_after_ts\x18\x02 \x03(\x04R\vlostAfterTs\x12\x17\n" +
 	"\alast_ts\x18\x03 \x01(\x04R\x06lastTs\x12*\n" +
 	"\x11partial_txn_count\x18\x04 \x01(\x04R\x0fpartialTxnCount\x12;\n" +
 	"\fpartial_txns\x18\x05 \x03(\v2\x18.primakv.wire.PartialTxnR\vpartialTxns\x12#\n" +
-	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\"\x89\x01\n" +
+	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\"\xa8\x01\n" +
 	"\n" +
 	"PartialTxn\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
 	"\fparticipants\x18\x03 \x03(\rR\fparticipants\x12\x1f\n" +
 	"\vlost_shards\x18\x04 \x03(\rR\n" +
-	"lostShards*\x8e\x01\n" +
+	"lostShards\x12\x1d\n" +
+	"\n" +
+	"is_aborted\x18\x05 \x01(\bR\tisAborted*\x8e\x01\n" +
 	"\vRecordState\x12\x16\n" +
 	"\x12RECORD_UNAVAILABLE\x10\x00\x12\x12\n" +
 	"\x0eRECORD_MISSING\x10\x01\x12\x14\n" +
@@ -1285,6 +1330,7 @@ func file_wire_settlement_proto_init() {
 		(*SettlementRequest_Decide)(nil),
 		(*SettlementRequest_Reopen)(nil),
 	}
+	file_wire_settlement_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

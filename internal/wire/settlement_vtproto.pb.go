@@ -138,6 +138,10 @@ func (m *SealedShard) CloneVT() *SealedShard {
 	r.Horizon = m.Horizon
 	r.LostAfterTs = m.LostAfterTs
 	r.IsStale = m.IsStale
+	if rhs := m.SecondaryHorizon; rhs != nil {
+		tmpVal := *rhs
+		r.SecondaryHorizon = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -313,6 +317,7 @@ func (m *ReopenRequest) CloneVT() *ReopenRequest {
 	r := new(ReopenRequest)
 	r.MinStartTs = m.MinStartTs
 	r.LostOutcomeHorizon = m.LostOutcomeHorizon
+	r.LostOutcomeStartTs = m.LostOutcomeStartTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -335,6 +340,7 @@ func (m *SealState) CloneVT() *SealState {
 	r.MinStartTs = m.MinStartTs
 	r.LostOutcomeHorizon = m.LostOutcomeHorizon
 	r.IsStale = m.IsStale
+	r.LostOutcomeStartTs = m.LostOutcomeStartTs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -389,6 +395,7 @@ func (m *PartialTxn) CloneVT() *PartialTxn {
 	r := new(PartialTxn)
 	r.StartTs = m.StartTs
 	r.CommitTs = m.CommitTs
+	r.IsAborted = m.IsAborted
 	if rhs := m.Participants; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -679,6 +686,11 @@ func (m *SealedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SecondaryHorizon != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SecondaryHorizon))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsStale {
 		i--
@@ -1142,6 +1154,11 @@ func (m *ReopenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostOutcomeStartTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostOutcomeStartTs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LostOutcomeHorizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostOutcomeHorizon))
 		i--
@@ -1184,6 +1201,11 @@ func (m *SealState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostOutcomeStartTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostOutcomeStartTs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsStale {
 		i--
@@ -1362,6 +1384,16 @@ func (m *PartialTxn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAborted {
+		i--
+		if m.IsAborted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.LostShards) > 0 {
 		var pksize2 int
@@ -1547,6 +1579,9 @@ func (m *SealedShard) SizeVT() (n int) {
 	if m.IsStale {
 		n += 2
 	}
+	if m.SecondaryHorizon != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SecondaryHorizon))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1708,6 +1743,9 @@ func (m *ReopenRequest) SizeVT() (n int) {
 	if m.LostOutcomeHorizon != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostOutcomeHorizon))
 	}
+	if m.LostOutcomeStartTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostOutcomeStartTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1735,6 +1773,9 @@ func (m *SealState) SizeVT() (n int) {
 	}
 	if m.IsStale {
 		n += 2
+	}
+	if m.LostOutcomeStartTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostOutcomeStartTs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1804,6 +1845,9 @@ func (m *PartialTxn) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsAborted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2417,6 +2461,26 @@ func (m *SealedShard) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStale = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryHorizon", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecondaryHorizon = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3385,6 +3449,25 @@ func (m *ReopenRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostOutcomeStartTs", wireType)
+			}
+			m.LostOutcomeStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostOutcomeStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3552,6 +3635,25 @@ func (m *SealState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStale = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostOutcomeStartTs", wireType)
+			}
+			m.LostOutcomeStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostOutcomeStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4088,6 +4190,26 @@ func (m *PartialTxn) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostShards", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAborted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAborted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4718,6 +4840,26 @@ func (m *SealedShard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStale = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryHorizon", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecondaryHorizon = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5686,6 +5828,25 @@ func (m *ReopenRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostOutcomeStartTs", wireType)
+			}
+			m.LostOutcomeStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostOutcomeStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5853,6 +6014,25 @@ func (m *SealState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStale = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostOutcomeStartTs", wireType)
+			}
+			m.LostOutcomeStartTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostOutcomeStartTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6389,6 +6569,26 @@ func (m *PartialTxn) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostShards", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAborted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAborted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -13,7 +14,7 @@ import (
 // backup is the summary of one successful "primakv backup".
 type backup struct {
 	Path              string
-	SnapshotTS        uint64 `json:"snapshot_ts"`
+	SnapshotTS        json.Number `json:"snapshot_ts"` // It is a string from 2^53 on.
 	invoked, returned time.Duration
 }
 
@@ -41,6 +42,8 @@ func restoreBackup(t *testing.T, b backup) *txnRecord {
 	target := startCluster(t, 3, 3)
 	target.mustRun("restore", b.Path)
 	r := scanAllKeys(t, target.openClient())
-	r.Workload, r.ID.StartTS, r.Invoked, r.Returned = "restored backup", b.SnapshotTS, b.invoked, b.returned
+	snapshotTS, err := strconv.ParseUint(b.SnapshotTS.String(), 10, 64)
+	requireNoError(t, err)
+	r.Workload, r.ID.StartTS, r.Invoked, r.Returned = "restored backup", snapshotTS, b.invoked, b.returned
 	return r
 }

@@ -154,17 +154,9 @@ func (c *cluster) returnRetiredNode(n *node) {
 // Two of five nodes lose their disks while a third lags, so some shards lose all transactions and others none.
 func TestRecoverReportsPartialTransactions(t *testing.T) {
 	t.Parallel()
-	const txnCount, versionRetention = 100, 10 * time.Second
-	startedAt := time.Now()
+	const txnCount = 100
 	c := startCluster(t, 5, 10)
 	client := c.openClient()
-	snapshot, err := client.Begin(t.Context()) // Its pin keeps the records that the audit compares, however slow the writes are.
-	requireNoError(t, err)
-	if _, err := snapshot.Get(t.Context(), []byte("absent")); !errors.Is(err, primakv.ErrNotFound) {
-		t.Fatalf("Get returned %v, expected ErrNotFound", err)
-	}
-	t.Logf("transaction %v holds a snapshot", snapshot.ID())
-	defer func() { _ = snapshot.Rollback(t.Context()) }()
 	c.members[2].stop(syscall.SIGTERM)
 	for index := range txnCount {
 		requireNoError(t, client.Update(t.Context(), func(txn *primakv.Txn) error {
@@ -174,9 +166,6 @@ func TestRecoverReportsPartialTransactions(t *testing.T) {
 	for _, wiped := range c.members[:2] {
 		wiped.replaceDisk(t.TempDir())
 	}
-	// After versionRetention the horizon rises to the pin, above the record floor of the stopped node. The audit
-	// then cannot exclude transactions between the two.
-	mayBeBehindHorizon := time.Since(startedAt) >= versionRetention
 	c.startNodes(c.members[:3])
 	c.requireRecoverExitCode(2)
 	output := c.requireRecoverExitCode(0, "--accept-data-loss").stdout
@@ -189,9 +178,6 @@ func TestRecoverReportsPartialTransactions(t *testing.T) {
 		t.Errorf("recover listed %d of %d partly applied transactions, expected all and at least 1:\n%s", listedCount, partialCount, output)
 	}
 	status := c.run("status").stdout
-	if mayBeBehindHorizon {
-		status = strings.Replace(status, ", and possibly others in that range whose records no longer exist", "", 1)
-	}
 	if !strings.Contains(status, fmt.Sprintf("partly applied transactions: %d)", partialCount)) {
 		t.Errorf("the status lacks the %d partly applied transactions:\n%s", partialCount, status)
 	}

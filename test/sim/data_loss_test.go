@@ -70,8 +70,9 @@ func (s *simulation) scanLedger() (isPresent map[string]bool, err error) {
 	return isPresent, err
 }
 
-// loseQuorum leaves one replica of shard 1, which has lagged or is rolled back, or none.
-func (s *simulation) loseQuorum() {
+// loseQuorum leaves one replica of shard 1, which has lagged or is rolled back, or none. It returns the nodes that an
+// operator can confirm.
+func (s *simulation) loseQuorum() (currentNodes []string) {
 	random, members := s.scheduler.Rand(), s.listMembers(1)
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	survivor, variant := members[0], random.IntN(4)
@@ -91,6 +92,12 @@ func (s *simulation) loseQuorum() {
 		survivor.start()
 	}
 	s.operator = s.startClient()
+	for _, m := range s.machines {
+		if !m.isLost && (m != survivor || variant != 2) {
+			currentNodes = append(currentNodes, m.address)
+		}
+	}
+	return currentNodes
 }
 
 func TestAcceptedDataLossReportsEveryPartialTxn(t *testing.T) {
@@ -114,10 +121,10 @@ func TestAcceptedDataLossReportsEveryPartialTxn(t *testing.T) {
 			}
 			s.scheduler.Advance(drawDuration(s.scheduler.Rand(), time.Second))
 			s.scheduler.After(5*time.Second, s.degradeNetwork(nil))
-			s.loseQuorum()
+			currentNodes := s.loseQuorum()
 
-			require.ErrorAs(t, s.startRecoverCommand(generation.Config{}).wait(), new(*generation.DataLossError))
-			require.NoError(t, s.startRecoverCommand(generation.Config{AcceptsDataLoss: true}).wait())
+			require.ErrorAs(t, s.startRecoverCommand(generation.Config{CurrentNodes: currentNodes}).wait(), new(*generation.DataLossError))
+			require.NoError(t, s.startRecoverCommand(generation.Config{CurrentNodes: currentNodes, AcceptsDataLoss: true}).wait())
 			s.scheduler.Advance(time.Second)
 			written.isStopped = true
 			s.scheduler.Advance(3 * time.Second)
@@ -164,6 +171,7 @@ func (s *simulation) checkLedger(t *testing.T, written *ledger, coverage Coverag
 		switch isPartial := len(absentShards) > 0 && len(absentShards) < len(txn.keys); {
 		case outcomes[index].State == coordinator.Aborted, txn.err != nil && !errors.Is(txn.err, coordinator.ErrOutcomeUnknown):
 			require.Len(t, absentShards, len(txn.keys), label)
+			require.Zero(t, txn.commitTS, "%s, but it was acknowledged", label)
 		case outcomes[index].State == coordinator.Committed, len(reportedShards) > 0:
 			if require.Subset(t, reportedShards, absentShards, label); isPartial {
 				coverage["partly applied and reported"]++

@@ -44,7 +44,9 @@ func (r *recoverCommand) startRun() {
 			config.LostNodes = append(config.LostNodes, m.address)
 		}
 	}
-	config.CurrentNodes = listAddresses(c.router.ClusterMap()) // No node runs on an old copy beside a lost machine.
+	if config.CurrentNodes == nil {
+		config.CurrentNodes = listAddresses(c.router.ClusterMap()) // No node runs on an old copy beside a lost machine.
+	}
 	endRun := func(result generation.Result, err error) {
 		s.logf("recover --lost %v: %+v, %v", config.LostNodes, result, err)
 		c.kill(true)

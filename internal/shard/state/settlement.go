@@ -9,9 +9,9 @@ import (
 
 // AuditRecord describes the record of txn to package settlement. It tolerates a damaged table.
 func (s *State[A]) AuditRecord(txn *wire.AuditedTxn) *wire.AuditedRecord {
-	horizon := s.watermarks.Horizon
+	horizon := s.GetSecondaryHorizon()
 	if txn.GetPrimaryShard() == s.config.Group {
-		horizon = s.getOutcomeHorizon()
+		horizon = s.getOutcomeHorizon(txn.GetStartTs())
 	}
 	var record txnstate.Record
 	switch damage := engine.CatchDamage(func() { record = s.GetRecord(txn.GetStartTs()) }); {

@@ -8,6 +8,9 @@ import (
 
 func (s *State[A]) applyWatermarks(watermarks *wire.Watermarks) {
 	current := s.watermarks
+	if watermarks != nil && watermarks.SecondaryHorizon != nil {
+		current.SecondaryHorizon = new(max(s.GetSecondaryHorizon(), *watermarks.SecondaryHorizon))
+	}
 	current.SafePoint = max(current.SafePoint, watermarks.GetSafePoint())
 	current.Horizon = max(current.Horizon, watermarks.GetHorizon())
 	current.OutcomeHorizon = max(current.OutcomeHorizon, watermarks.GetOutcomeHorizon())
@@ -20,7 +23,16 @@ func (s *State[A]) applyWatermarks(watermarks *wire.Watermarks) {
 	current.LegacyRecoveryFence = max(current.LegacyRecoveryFence, watermarks.GetLegacyRecoveryFence())
 	current.AnnouncedEpoch = max(current.AnnouncedEpoch, watermarks.GetAnnouncedEpoch())
 	s.store.SetSafePoint(s.getKnownRecordFloor())
-	s.store.DropOutcomes(current.Horizon, s.lateAborts.expire(current.OutcomeHorizon))
+	s.store.DropOutcomes(s.GetSecondaryHorizon(), s.lateAborts.expire(current.OutcomeHorizon))
+	s.store.EvictOutcomes(current.Horizon)
+}
+
+// GetSecondaryHorizon returns the timestamp below which the shard drops its secondary records.
+func (s *State[A]) GetSecondaryHorizon() keyspace.Timestamp {
+	if s.watermarks.SecondaryHorizon == nil {
+		return s.watermarks.Horizon
+	}
+	return *s.watermarks.SecondaryHorizon
 }
 
 // getKnownRecordFloor returns the timestamp below which the shard has no prepared record and accepts
@@ -34,13 +46,22 @@ func (s *State[A]) getKnownRecordFloor() uint64 {
 // it, a missing primary record proves that the transaction has not committed.
 func (s *State[A]) GetHorizon(id txnstate.ID) uint64 {
 	if s.HoldsKey(id.Primary) {
-		return s.getOutcomeHorizon()
+		return s.getOutcomeHorizon(id.StartTS)
 	}
 	return s.watermarks.Horizon
 }
 
-func (s *State[A]) getOutcomeHorizon() uint64 {
+func (s *State[A]) getOutcomeHorizon(startTS keyspace.Timestamp) uint64 {
+	if startTS < s.seal.LostOutcomeStartTs {
+		return s.watermarks.OutcomeHorizon
+	}
 	return max(s.watermarks.OutcomeHorizon, s.seal.LostOutcomeHorizon)
+}
+
+// IsOutcomeLost reports whether record is an abort of id in whose place a recovery may have lost a commit.
+func (s *State[A]) IsOutcomeLost(id txnstate.ID, record txnstate.Record) bool {
+	isInLostRange := s.seal.LostOutcomeStartTs != 0 && s.seal.LostOutcomeStartTs <= id.StartTS && id.StartTS < s.seal.LostOutcomeHorizon
+	return record.AbortReason.GetIsOutcomeUnknown() || isInLostRange && record.State == wire.TxnState_ABORTED && s.HoldsKey(id.Primary)
 }
 
 // GetRecordFloor returns this shard's term of the minimum that defines the horizon. It covers the locks of skipped commands.

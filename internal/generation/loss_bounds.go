@@ -1,0 +1,46 @@
+package generation
+
+import (
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// This file bounds what the entries that no survivor has may have contained. See journal/accepted-loss.md.
+
+const (
+	// lostMetadataTimestampSkip covers 2 recoveries that only lost nodes know of.
+	lostMetadataTimestampSkip = 2 * keyspace.RecoveryTimestampSkip
+	// timestampsPerGeneration separates two recoveries that have each lost the metadata group, and do not know of each other. It
+	// allows for 1.6 million timestamps of the oracle per second between them.
+	timestampsPerGeneration = 1 << 22
+	// generationPeriod is 62 days. It keeps the timestamps after the first such recovery below 2^53, and so numbers in JSON.
+	generationPeriod = 1 << 29
+	// skippedNodeIDCount covers the registrations that only lost nodes know of.
+	skippedNodeIDCount = 256
+)
+
+// skipLostAllocations moves next past the timestamps and node IDs that lost entries of the metadata group may have allocated.
+// elapsedGenerations is the difference between the generation of next and that of the survivors' newest map.
+func skipLostAllocations(next *wire.ClusterMap, elapsedGenerations uint64) {
+	next.OracleFloor += lostMetadataTimestampSkip + elapsedGenerations%generationPeriod*timestampsPerGeneration
+	if next.ReplicationFactor == 1 { // No node can have joined.
+		return
+	}
+	for range min(skippedNodeIDCount, keyspace.MaxNodeID-len(next.Nodes)) {
+		next.Nodes = append(next.Nodes, &wire.Node{Id: uint32(len(next.Nodes) + 1), State: wire.NodeState_REMOVED})
+	}
+}
+
+// listCommittedFloors returns the record floor of each shard's source. unfinished is nil, or an earlier recovery, which may have
+// applied entries that no quorum had. Only the floors from before it are valid then, and 0 if it has stored none.
+func listCommittedFloors(shards []GroupPlan, unfinished *wire.PendingRecovery) []keyspace.Timestamp {
+	floors := make([]keyspace.Timestamp, len(shards))
+	for index, shard := range shards {
+		if unfinished == nil {
+			floors[index] = shard.Source.RecordFloor
+		} else if len(unfinished.CommittedFloors) == len(shards) {
+			floors[index] = min(shard.Source.RecordFloor, unfinished.CommittedFloors[index])
+		}
+	}
+	return floors
+}
