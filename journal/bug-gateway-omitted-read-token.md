@@ -23,7 +23,7 @@ Only the last two were built.
 ## The design
 
 - A registry is complete above a **floor**, so a missing entry there proves that nothing was read. Every replica builds its own from the log. A checkpoint stores only the highest registered
-  start timestamp, which is the floor of a replica that starts from it. An eviction drops the oldest transaction and raises the floor, which bounds the memory without ever refusing a read.
+  start timestamp, which is the floor of a replica that starts from it ([until cluster version 5](bug-gateway-restart-forgets-reads.md)). An eviction drops the oldest transaction and raises the floor, which bounds the memory without ever refusing a read.
 - The primary's prewrite carries a digest of the tokens. If it differs, the gateway fetches the registered tokens and commits with them. If the leader lacks one, the transaction aborts.
 - The prepared record keeps that digest. A repetition with the same tokens commits on any later leader, and one with others is checked again.
 - A read is registered before its reply. One that misses the prewrite has thus returned after the mutations were chosen, and needs no check.

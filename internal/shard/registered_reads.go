@@ -45,7 +45,7 @@ func (l *leader) checkRegisteredReads(prewrite *wire.PrewriteRequest) *wire.Erro
 		return rpc.Errorf(wire.ErrorCode_READS_OMITTED, "txn %d has registered other reads", prewrite.StartTs)
 	default: // The sender then asks for the abort, and reports the primary's answer.
 		return rpc.Errorf(wire.ErrorCode_TXN_ABORTED, "the leader cannot confirm that txn %d has sent all of its read tokens: "+
-			"one is missing, or the leader has restarted or had no memory for them", prewrite.StartTs)
+			"one is missing, or the leader had no memory for them", prewrite.StartTs)
 	}
 }
 

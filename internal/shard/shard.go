@@ -82,7 +82,7 @@ func Open(config Config) *Shard {
 		Logger: config.Logger, Versions: config.Versions,
 	}, config.Loop.Now())}
 	s.store, s.locks = s.state.Store(), s.state.Locks()
-	s.registeredReads = readregistry.New(config.Budgets.registeredReads, s.state.MaxRegisteredTS())
+	s.registeredReads = readregistry.Restore(config.Budgets.registeredReads, s.state.TakeRegisteredReads())
 	s.expireRegisteredReads()
 	s.admissions.pending = map[keyspace.Timestamp]*admission{}
 	return s
@@ -100,7 +100,11 @@ func (s *Shard) IsFull() bool {
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (s *Shard) BeginCheckpoint() (write func(engine.Batch), end func()) {
-	return s.state.BeginCheckpoint()
+	var reads *wire.RegisteredReads
+	if s.ClusterVersion() >= clusterversion.Version5 {
+		reads = s.registeredReads.Export()
+	}
+	return s.state.BeginCheckpoint(reads)
 }
 
 // Prefetch implements multiraft.StateMachine.

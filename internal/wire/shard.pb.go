@@ -256,6 +256,69 @@ func (x *RegisteredRead) GetTokenHash() uint64 {
 	return 0
 }
 
+// RegisteredReads is a readregistry.Registry without the contents of its tokens. It may differ between replicas.
+type RegisteredReads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every read of an undecided transaction above floor is listed.
+	Floor uint64 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Both have one element for each read.
+	StartTimestamps []uint64 `protobuf:"varint,2,rep,packed,name=start_timestamps,json=startTimestamps,proto3" json:"start_timestamps,omitempty"`
+	TokenHashes     []uint64 `protobuf:"fixed64,3,rep,packed,name=token_hashes,json=tokenHashes,proto3" json:"token_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RegisteredReads) Reset() {
+	*x = RegisteredReads{}
+	mi := &file_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisteredReads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisteredReads) ProtoMessage() {}
+
+func (x *RegisteredReads) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisteredReads.ProtoReflect.Descriptor instead.
+func (*RegisteredReads) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RegisteredReads) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *RegisteredReads) GetStartTimestamps() []uint64 {
+	if x != nil {
+		return x.StartTimestamps
+	}
+	return nil
+}
+
+func (x *RegisteredReads) GetTokenHashes() []uint64 {
+	if x != nil {
+		return x.TokenHashes
+	}
+	return nil
+}
+
 // LockIdleTime is the time for which leaders have had no heartbeat of a prepared transaction. The next leader deducts it from the TTL.
 type LockIdleTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -267,7 +330,7 @@ type LockIdleTime struct {
 
 func (x *LockIdleTime) Reset() {
 	*x = LockIdleTime{}
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +342,7 @@ func (x *LockIdleTime) String() string {
 func (*LockIdleTime) ProtoMessage() {}
 
 func (x *LockIdleTime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[3]
+	mi := &file_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +355,7 @@ func (x *LockIdleTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockIdleTime.ProtoReflect.Descriptor instead.
 func (*LockIdleTime) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LockIdleTime) GetStartTs() uint64 {
@@ -322,7 +385,7 @@ type StoredValues struct {
 
 func (x *StoredValues) Reset() {
 	*x = StoredValues{}
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +397,7 @@ func (x *StoredValues) String() string {
 func (*StoredValues) ProtoMessage() {}
 
 func (x *StoredValues) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[4]
+	mi := &file_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +410,7 @@ func (x *StoredValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredValues.ProtoReflect.Descriptor instead.
 func (*StoredValues) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredValues) GetStartTs() uint64 {
@@ -382,9 +445,11 @@ type ShardState struct {
 	StoredValues []*StoredValues `protobuf:"bytes,10,rep,name=stored_values,json=storedValues,proto3" json:"stored_values,omitempty"`
 	// Of the transactions in prepared. It omits those with 0.
 	IdleTimes []*LockIdleTime `protobuf:"bytes,11,rep,name=idle_times,json=idleTimes,proto3" json:"idle_times,omitempty"`
-	// The highest start_ts of any RegisteredRead. A checkpoint omits the reads themselves.
-	MaxRegisteredTs uint64     `protobuf:"varint,60,opt,name=max_registered_ts,json=maxRegisteredTs,proto3" json:"max_registered_ts,omitempty"`
-	Seal            *SealState `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The highest start_ts of any RegisteredRead.
+	MaxRegisteredTs uint64 `protobuf:"varint,60,opt,name=max_registered_ts,json=maxRegisteredTs,proto3" json:"max_registered_ts,omitempty"`
+	// Since cluster version 5. If it is absent, the reads up to max_registered_ts are unknown.
+	RegisteredReads *RegisteredReads `protobuf:"bytes,61,opt,name=registered_reads,json=registeredReads,proto3" json:"registered_reads,omitempty"`
+	Seal            *SealState       `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The version under which the shard applies its next command. 0 means clusterversion.Base.
 	ClusterVersion uint32 `protobuf:"varint,90,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -393,7 +458,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +470,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[5]
+	mi := &file_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +483,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardState) GetPrepared() []*PrewriteRequest {
@@ -470,6 +535,13 @@ func (x *ShardState) GetMaxRegisteredTs() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetRegisteredReads() *RegisteredReads {
+	if x != nil {
+		return x.RegisteredReads
+	}
+	return nil
+}
+
 func (x *ShardState) GetSeal() *SealState {
 	if x != nil {
 		return x.Seal
@@ -496,7 +568,7 @@ type LateAbort struct {
 
 func (x *LateAbort) Reset() {
 	*x = LateAbort{}
-	mi := &file_wire_shard_proto_msgTypes[6]
+	mi := &file_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +580,7 @@ func (x *LateAbort) String() string {
 func (*LateAbort) ProtoMessage() {}
 
 func (x *LateAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[6]
+	mi := &file_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +593,7 @@ func (x *LateAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateAbort.ProtoReflect.Descriptor instead.
 func (*LateAbort) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LateAbort) GetStartTs() uint64 {
@@ -566,14 +638,18 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x0eRegisteredRead\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x02 \x01(\x06R\ttokenHash\"B\n" +
+	"token_hash\x18\x02 \x01(\x06R\ttokenHash\"u\n" +
+	"\x0fRegisteredReads\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12)\n" +
+	"\x10start_timestamps\x18\x02 \x03(\x04R\x0fstartTimestamps\x12!\n" +
+	"\ftoken_hashes\x18\x03 \x03(\x06R\vtokenHashes\"B\n" +
 	"\fLockIdleTime\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x17\n" +
 	"\aidle_ms\x18\x02 \x01(\rR\x06idleMs\"h\n" +
 	"\fStoredValues\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12)\n" +
 	"\x10mutation_indexes\x18\x02 \x03(\rR\x0fmutationIndexes\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xd6\x03\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xa0\x04\n" +
 	"\n" +
 	"ShardState\x129\n" +
 	"\bprepared\x18\x01 \x03(\v2\x1d.primakv.wire.PrewriteRequestR\bprepared\x12\x1b\n" +
@@ -587,7 +663,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	" \x03(\v2\x1a.primakv.wire.StoredValuesR\fstoredValues\x129\n" +
 	"\n" +
 	"idle_times\x18\v \x03(\v2\x1a.primakv.wire.LockIdleTimeR\tidleTimes\x12*\n" +
-	"\x11max_registered_ts\x18< \x01(\x04R\x0fmaxRegisteredTs\x12+\n" +
+	"\x11max_registered_ts\x18< \x01(\x04R\x0fmaxRegisteredTs\x12H\n" +
+	"\x10registered_reads\x18= \x01(\v2\x1d.primakv.wire.RegisteredReadsR\x0fregisteredReads\x12+\n" +
 	"\x04seal\x18F \x01(\v2\x17.primakv.wire.SealStateR\x04seal\x12'\n" +
 	"\x0fcluster_version\x18Z \x01(\rR\x0eclusterVersion\"E\n" +
 	"\tLateAbort\x12\x19\n" +
@@ -607,45 +684,47 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 	return file_wire_shard_proto_rawDescData
 }
 
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_shard_proto_goTypes = []any{
 	(*ShardEntry)(nil),      // 0: primakv.wire.ShardEntry
 	(*ShardCommand)(nil),    // 1: primakv.wire.ShardCommand
 	(*RegisteredRead)(nil),  // 2: primakv.wire.RegisteredRead
-	(*LockIdleTime)(nil),    // 3: primakv.wire.LockIdleTime
-	(*StoredValues)(nil),    // 4: primakv.wire.StoredValues
-	(*ShardState)(nil),      // 5: primakv.wire.ShardState
-	(*LateAbort)(nil),       // 6: primakv.wire.LateAbort
-	(*PrewriteRequest)(nil), // 7: primakv.wire.PrewriteRequest
-	(*CommitRequest)(nil),   // 8: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil), // 9: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),    // 10: primakv.wire.AbortRequest
-	(*Watermarks)(nil),      // 11: primakv.wire.Watermarks
-	(*SealState)(nil),       // 12: primakv.wire.SealState
-	(*SettledTxn)(nil),      // 13: primakv.wire.SettledTxn
+	(*RegisteredReads)(nil), // 3: primakv.wire.RegisteredReads
+	(*LockIdleTime)(nil),    // 4: primakv.wire.LockIdleTime
+	(*StoredValues)(nil),    // 5: primakv.wire.StoredValues
+	(*ShardState)(nil),      // 6: primakv.wire.ShardState
+	(*LateAbort)(nil),       // 7: primakv.wire.LateAbort
+	(*PrewriteRequest)(nil), // 8: primakv.wire.PrewriteRequest
+	(*CommitRequest)(nil),   // 9: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil), // 10: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),    // 11: primakv.wire.AbortRequest
+	(*Watermarks)(nil),      // 12: primakv.wire.Watermarks
+	(*SealState)(nil),       // 13: primakv.wire.SealState
+	(*SettledTxn)(nil),      // 14: primakv.wire.SettledTxn
 }
 var file_wire_shard_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.ShardEntry.commands:type_name -> primakv.wire.ShardCommand
-	7,  // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
-	8,  // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
-	9,  // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
-	10, // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
-	11, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
-	3,  // 6: primakv.wire.ShardCommand.idle_times:type_name -> primakv.wire.LockIdleTime
+	8,  // 1: primakv.wire.ShardCommand.prewrite:type_name -> primakv.wire.PrewriteRequest
+	9,  // 2: primakv.wire.ShardCommand.commit:type_name -> primakv.wire.CommitRequest
+	10, // 3: primakv.wire.ShardCommand.finalize:type_name -> primakv.wire.FinalizeRequest
+	11, // 4: primakv.wire.ShardCommand.abort:type_name -> primakv.wire.AbortRequest
+	12, // 5: primakv.wire.ShardCommand.watermarks:type_name -> primakv.wire.Watermarks
+	4,  // 6: primakv.wire.ShardCommand.idle_times:type_name -> primakv.wire.LockIdleTime
 	2,  // 7: primakv.wire.ShardCommand.registered_read:type_name -> primakv.wire.RegisteredRead
-	12, // 8: primakv.wire.ShardCommand.seal:type_name -> primakv.wire.SealState
-	13, // 9: primakv.wire.ShardCommand.settled_txn:type_name -> primakv.wire.SettledTxn
-	7,  // 10: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
-	11, // 11: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
-	6,  // 12: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
-	4,  // 13: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
-	3,  // 14: primakv.wire.ShardState.idle_times:type_name -> primakv.wire.LockIdleTime
-	12, // 15: primakv.wire.ShardState.seal:type_name -> primakv.wire.SealState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 8: primakv.wire.ShardCommand.seal:type_name -> primakv.wire.SealState
+	14, // 9: primakv.wire.ShardCommand.settled_txn:type_name -> primakv.wire.SettledTxn
+	8,  // 10: primakv.wire.ShardState.prepared:type_name -> primakv.wire.PrewriteRequest
+	12, // 11: primakv.wire.ShardState.watermarks:type_name -> primakv.wire.Watermarks
+	7,  // 12: primakv.wire.ShardState.late_aborts:type_name -> primakv.wire.LateAbort
+	5,  // 13: primakv.wire.ShardState.stored_values:type_name -> primakv.wire.StoredValues
+	4,  // 14: primakv.wire.ShardState.idle_times:type_name -> primakv.wire.LockIdleTime
+	3,  // 15: primakv.wire.ShardState.registered_reads:type_name -> primakv.wire.RegisteredReads
+	13, // 16: primakv.wire.ShardState.seal:type_name -> primakv.wire.SealState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -662,7 +741,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
@@ -79,6 +80,26 @@ type txnReads struct {
 func New(budget *Budget, floor keyspace.Timestamp) *Registry {
 	budget.registryCount.Add(1)
 	return &Registry{budget: budget, floor: floor}
+}
+
+// Restore is New for the result of Export.
+func Restore(budget *Budget, stored *wire.RegisteredReads) *Registry {
+	r := New(budget, stored.Floor)
+	for index, startTS := range stored.StartTimestamps {
+		r.Add(startTS, Token{Hash: stored.TokenHashes[index]})
+	}
+	return r
+}
+
+// Export returns the floor and the hashes of all tokens.
+func (r *Registry) Export() *wire.RegisteredReads {
+	stored := &wire.RegisteredReads{Floor: r.floor}
+	for startTS, txn := range r.txns.Scan {
+		for _, token := range txn.tokens {
+			stored.StartTimestamps, stored.TokenHashes = append(stored.StartTimestamps, startTS), append(stored.TokenHashes, token.Hash)
+		}
+	}
+	return stored
 }
 
 // Close returns the memory of r to its budget.

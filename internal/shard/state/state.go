@@ -43,6 +43,7 @@ type State[A any] struct {
 	seal            *wire.SealState
 	clusterVersion  atomic.Uint32 // wire.ShardState.ClusterVersion.
 	maxRegisteredTS keyspace.Timestamp
+	storedReads     *wire.RegisteredReads // Nil after TakeRegisteredReads.
 
 	skipped    skippedCommands
 	prefetcher prefetcher
@@ -58,6 +59,7 @@ func Open[A any](config Config, now time.Duration) *State[A] {
 	s := &State[A]{
 		config: config, store: store, leaseEnd: checkpoint.LeaseEnd, watermarks: new(wire.Watermarks), lateAborts: checkpoint.LateAborts,
 		seal: cmp.Or(checkpoint.Seal, new(wire.SealState)), maxRegisteredTS: checkpoint.MaxRegisteredTs,
+		storedReads: cmp.Or(checkpoint.RegisteredReads, &wire.RegisteredReads{Floor: checkpoint.MaxRegisteredTs}),
 	}
 	s.applyClusterVersion(checkpoint.ClusterVersion)
 	s.locks = locktable.Open[A](checkpoint, store, config.LockBudget, config.ShardCount, now)
@@ -65,11 +67,11 @@ func Open[A any](config Config, now time.Duration) *State[A] {
 	return s
 }
 
-// BeginCheckpoint is multiraft.StateMachine.BeginCheckpoint.
-func (s *State[A]) BeginCheckpoint() (write func(engine.Batch), end func()) {
+// BeginCheckpoint is multiraft.StateMachine.BeginCheckpoint. It stores reads, which may be nil, for TakeRegisteredReads.
+func (s *State[A]) BeginCheckpoint(reads *wire.RegisteredReads) (write func(engine.Batch), end func()) {
 	checkpoint := &wire.ShardState{
 		LeaseEnd: s.leaseEnd, Watermarks: s.watermarks, LateAborts: s.lateAborts, Seal: s.seal,
-		ClusterVersion: s.clusterVersion.Load(), MaxRegisteredTs: s.maxRegisteredTS,
+		ClusterVersion: s.clusterVersion.Load(), MaxRegisteredTs: s.maxRegisteredTS, RegisteredReads: reads,
 	}
 	s.locks.BeginCheckpoint(checkpoint)
 	encoded, err := checkpoint.MarshalVT()
@@ -104,8 +106,11 @@ func (s *State[A]) Seal() *wire.SealState { return s.seal }
 // LeaseEnd returns the highest end of any term's read lease.
 func (s *State[A]) LeaseEnd() keyspace.Timestamp { return s.leaseEnd }
 
-// MaxRegisteredTS returns the highest start timestamp of any wire.RegisteredRead.
-func (s *State[A]) MaxRegisteredTS() keyspace.Timestamp { return s.maxRegisteredTS }
+// TakeRegisteredReads returns, once, what the checkpoint that Open loaded knows of the registered reads.
+func (s *State[A]) TakeRegisteredReads() (reads *wire.RegisteredReads) {
+	reads, s.storedReads = s.storedReads, nil
+	return reads
+}
 
 // ClusterVersion returns the version that the shard's log has reached. It is the only version on which Apply and
 // the leader's proposals may depend: the replicas' binaries and cluster maps can differ at one log index.

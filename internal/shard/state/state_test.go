@@ -27,7 +27,7 @@ func openState(space engine.Space) *testState {
 }
 
 func reopenState(s *testState) *testState {
-	write, end := s.BeginCheckpoint()
+	write, end := s.BeginCheckpoint(nil)
 	batch := s.config.Space.NewBatch()
 	write(batch)
 	batch.Commit()
