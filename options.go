@@ -47,13 +47,13 @@ func WithLockTTL(ttl time.Duration) TxnOption {
 // contended its keys are. Begin then waits behind older transactions on those keys, or for a short backoff,
 // and fails with ErrOverloaded if the deadline of its context is too near.
 //
-// previous should be a transaction of the same Client. The option has no effect if it is nil or has committed.
+// previous should be a transaction of the same Client. If it is nil or has committed, the transaction is a first attempt.
 func WithRetryOf(previous *Txn) TxnOption {
 	var retry coordinator.RetryState
 	if previous != nil {
 		retry = previous.unwrap().GetNextRetryState()
 	}
-	return func(options *txnOptions) { options.Retry = retry }
+	return func(options *txnOptions) { options.Retry, options.KeepsPriority = retry, true }
 }
 
 func applyOptions(options []TxnOption) coordinator.Options {

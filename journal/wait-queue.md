@@ -64,7 +64,7 @@ per second on 1 to 3 of 16 keys showed it, in the simulator:
 | syncs up to 20 ms | 20 | 304 | 20 |
 | syncs up to 30 ms | 71 | 1,618, and 120 calls failed | 86 |
 
-`WithRetryOf` and the gateway still acquire all keys, because that also cancels the pauses that their first conflict has requested.
+`WithRetryOf` and the gateway [followed later](bug-retry-loops-acquire-all-keys.md), and the prefetch [was removed](bug-rerun-waits-for-an-unused-key.md).
 The figures of `go:4/10` below are from the first choice.
 
 ## Measurements of processes

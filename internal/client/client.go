@@ -63,11 +63,11 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	}
 	c.clusterID.Store(&clusterMap.ClusterId)
 	shardCount := len(clusterMap.Groups) - 1
-	loadShare := coordinator.NewLoadShare(min(countMembers(clusterMap), shardCount))
+	loadShare, siblings := coordinator.NewLoadShare(min(countMembers(clusterMap), shardCount)), new(coordinator.Siblings)
 	for index := range c.workers {
 		w := &c.workers[index]
 		w.coordinator = coordinator.New(coordinator.Config{
-			Loop: w.loop, Router: w.router, ShardCount: shardCount, ClusterTag: coordinator.NewClusterTag(clusterMap.ClusterId), LoadShare: loadShare,
+			Loop: w.loop, Router: w.router, ShardCount: shardCount, ClusterTag: coordinator.NewClusterTag(clusterMap.ClusterId), LoadShare: loadShare, Siblings: siblings,
 		})
 	}
 	c.startBalancer()

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,6 +55,7 @@ func (m *commit) start() {
 		m.cancel(ErrClosed)
 		return
 	}
+	m.txn.queue.commitStartedAt = cmp.Or(m.txn.queue.commitStartedAt, m.loop.Now())
 	b := m.txn.beginStep()
 	for _, shard := range m.prepared.Participants {
 		m.txn.updateBottleneck(&b, shard)

@@ -9,6 +9,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -56,6 +57,7 @@ type Config struct {
 	ClusterTag ClusterTag // Of the cluster that Router reaches.
 	// LoadShare is common to the coordinators of one client. Without it, nothing is forwarded or delegated.
 	LoadShare *LoadShare
+	Siblings  *Siblings // Nil if the client has no other coordinator.
 }
 
 // Task is an operation in progress.
@@ -77,6 +79,7 @@ type Coordinator struct {
 	shardCount int
 	clusterTag ClusterTag
 	loadShare  *LoadShare
+	siblings   *Siblings
 
 	directRouter Router // Config.Router, which forwards nothing to a delegate.
 
@@ -115,8 +118,9 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{
 		loop: config.Loop, router: config.Router, shardCount: config.ShardCount, clusterTag: config.ClusterTag, loadShare: config.LoadShare,
 		clientWindow: loadcontrol.NewClientWindow(config.Loop, config.LoadShare.getNodeCount()), requestTimeout: RequestTimeout,
-		directRouter: directRouter,
+		directRouter: directRouter, siblings: cmp.Or(config.Siblings, new(Siblings)),
 	}
+	c.siblings.coordinators = append(c.siblings.coordinators, c)
 	c.clientWindow.SetReadCounter(c.countWaitingReads)
 	return c
 }

@@ -126,7 +126,7 @@ func TestDelegateReportsTheCauseOfAnAbort(t *testing.T) {
 	d.committed.expect(ErrConflict)
 	d.client.skipSent()
 	d.txn.Retry(func(error) {})
-	require.Equal(t, key2, unwrapRequest(t, d.client.expectSent("forward@4", "forward@4", "forward@4")[1]).GetAcquireSpans().Spans[0].Key)
+	require.Equal(t, key2, unwrapRequest(t, d.client.expectSent("forward@4", "forward@4", "forward@4")[2]).GetAcquireSpans().Spans[0].Key)
 }
 
 func TestUnansweredDelegationIsNeverPresumedAborted(t *testing.T) {

@@ -43,13 +43,14 @@ type harness struct {
 	loop        *eventloop.Scheduler
 	coordinator *Coordinator
 
-	exchanges    []*exchange
-	checked      int      // The exchanges that expectSent has seen.
-	reportedKeys [][]byte // Of the ReportConflict requests, which are no exchanges.
-	oracleTS     keyspace.Timestamp
-	oracleError  *wire.Error
-	unreachable  map[keyspace.GroupID]bool
-	windows      [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
+	exchanges     []*exchange
+	checked       int      // The exchanges that expectSent has seen.
+	reportedKeys  [][]byte // Of the ReportConflict requests, which are no exchanges.
+	retractedKeys [][]byte
+	oracleTS      keyspace.Timestamp
+	oracleError   *wire.Error
+	unreachable   map[keyspace.GroupID]bool
+	windows       [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
 }
 
 func newHarness(t *testing.T) *harness {
@@ -62,6 +63,10 @@ func newHarness(t *testing.T) *harness {
 }
 
 func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.Response)) {
+	if report := request.GetReportConflict(); report != nil {
+		h.reportedKeys, h.retractedKeys = append(h.reportedKeys, report.Keys...), append(h.retractedKeys, report.RetractedKeys...)
+		return
+	}
 	name := strings.ToLower(strings.TrimPrefix(fmt.Sprintf("%T", request.Body), "*wire.Request_"))
 	if finalize := request.GetFinalize(); finalize != nil {
 		name += "(" + finalize.State.String() + ")"
@@ -69,13 +74,7 @@ func (h *harness) Call(request *wire.Request, _ time.Duration, done func(*wire.R
 	h.exchanges = append(h.exchanges, &exchange{fmt.Sprintf("%s@%d", name, request.Group), request, done})
 }
 
-func (h *harness) Send(request *wire.Request) {
-	if report := request.GetReportConflict(); report != nil {
-		h.reportedKeys = append(h.reportedKeys, report.Keys...)
-	} else {
-		h.Call(request.CloneVT(), 0, nil)
-	}
-}
+func (h *harness) Send(request *wire.Request) { h.Call(request.CloneVT(), 0, nil) }
 
 func (h *harness) Cancel(request *wire.Request) {
 	for _, e := range h.exchanges {

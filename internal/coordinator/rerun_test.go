@@ -117,3 +117,15 @@ func TestRerunOfASkipLockedScanAcquiresOnlyContendedKeys(t *testing.T) {
 	h.answer(abortedResponse, "abort@1")
 	require.Equal(t, "exclusive "+string(key1), describeSpans(txn.GetNextRetryState().Spans))
 }
+
+func TestFirstRetryOfALoopWaitsOnOneShardAndRetractsItsOtherReports(t *testing.T) {
+	h := newHarness(t)
+	first := h.put(h.begin(Options{}), key1, key2)
+	h.commit(first)
+	h.answer(newConflict(key1), "prewrite@1")
+	h.skipSent()
+	require.Equal(t, [][]byte{key1, key2}, h.reportedKeys)
+	h.coordinator.Begin(Options{Retry: first.GetNextRetryState()}, h.newResult().set)
+	h.expectSent("acquirespans@1")
+	require.Equal(t, [][]byte{key2}, h.retractedKeys)
+}

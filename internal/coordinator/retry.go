@@ -27,6 +27,8 @@ type RetryState struct {
 	Priority keyspace.Timestamp // The StartTS of the first earlier attempt that had one.
 	Spans    []*wire.Span       // What the attempt acquires before it takes its snapshot.
 	Duration time.Duration      // Of the previous attempt.
+	// ReportedKeys are those of the previous attempt's reportConflict that are not among Spans.
+	ReportedKeys [][]byte
 
 	// previous is nil, or the attempt whose Duration only its loop can read. Begin clears it.
 	previous *Txn
@@ -73,13 +75,13 @@ func (t *Txn) GetNextRetryState() RetryState {
 	next := RetryState{Attempt: retry.Attempt + 1, Priority: cmp.Or(retry.Priority, t.startTS.Load()), Duration: retry.Duration, previous: t}
 	if key := getConflictKey(t.failure); key != nil {
 		next.Spans = t.chooseSpans(key)
-		// An entry that waits on one shard stops its keys on the others, so the first rerun waits on one only. Any other
-		// retry must reach every shard that got its reportConflict.
-		if c := t.coordinator; t.options.UsesRetry && retry.Attempt == 0 {
+		// An entry that waits on one shard stops its keys on the others, so the first rerun waits on one only.
+		if c := t.coordinator; retry.Attempt == 0 {
 			next.Spans = slices.DeleteFunc(next.Spans, func(span *wire.Span) bool {
 				return t.keys.get(span.Key) != keyUse{} && c.locateKey(span.Key) != c.locateKey(key)
 			})
 		}
+		next.ReportedKeys = slices.DeleteFunc(t.listReportedKeys(key), next.hasKey)
 	}
 	return next
 }
@@ -97,6 +99,7 @@ func (t *Txn) startWhenDue(done func(error)) {
 	if t.coordinator.HasPreviousAttempt(*retry) {
 		retry.Duration = cmp.Or(retry.previous.queue.duration, retry.Duration)
 	}
+	t.coordinator.retractReports(*retry)
 	switch retry.previous = nil; {
 	case len(retry.Spans) > 0:
 		t.startInQueue(done)

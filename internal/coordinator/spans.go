@@ -59,10 +59,13 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 			ranges = append(ranges, KeyRange{span.Key, keyspace.Successor(span.Key)})
 		}
 	}
+	return appendRangeSpans(slices.Clone(spans[:keyCount]), ranges)
+}
+
+func appendRangeSpans(spans []*wire.Span, ranges []KeyRange) []*wire.Span {
 	if len(ranges) > maxRangeSpanCount {
 		ranges = []KeyRange{coverRanges(ranges)}
 	}
-	spans = slices.Clone(spans[:keyCount])
 	for _, keyRange := range ranges {
 		spans = append(spans, &wire.Span{Mode: wire.SpanMode_SPAN_MODE_READ, Range: &wire.KeyRange{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)}})
 	}

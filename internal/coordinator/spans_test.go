@@ -36,7 +36,7 @@ func TestSpans(t *testing.T) {
 			retry = RetryState{}
 		}
 		data.MaybeScanArgs(t, "attempt", &retry.Attempt)
-		txn := &Txn{options: Options{Retry: retry, SnapshotIsolation: data.HasArg("snapshot")}, queue: txnQueueState{priority: retry.Priority}}
+		txn := &Txn{coordinator: &Coordinator{shardCount: 1}, options: Options{Retry: retry, SnapshotIsolation: data.HasArg("snapshot")}, queue: txnQueueState{priority: retry.Priority}}
 		txn.startTS.Store(1)
 		reads := ReadSet{Keys: getKeys("read"), Ranges: getRanges("scan")}
 		var bulkCount int

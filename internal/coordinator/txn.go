@@ -16,6 +16,7 @@ type Options struct {
 	SnapshotIsolation bool          // Skips the validation of reads.
 	ReadOnly          bool          // Refuses writes.
 	UsesRetry         bool          // The caller follows a failed attempt with Txn.Retry.
+	KeepsPriority     bool          // The caller follows a failed attempt with a Begin that has its RetryState.
 	Primary           []byte        // Nil selects the first written key.
 	LockTTL           time.Duration // 0 selects an adaptive TTL.
 	// Timeout is the time that the caller allows, or 0. It bounds the wait for an overloaded shard.

@@ -16,8 +16,7 @@ import (
 // This file acquires, renews and releases the entries of attempts in the shards' wait queues. See package waitqueue.
 
 const (
-	// minHoldTimeout is the least time for which an attempt may hold its spans.
-	minHoldTimeout = 100 * time.Millisecond
+	minHoldTimeout = rpc.MinHoldTimeout
 	// renewalInterval allows for lost and late heartbeats.
 	renewalInterval = rpc.QueueEntryTTL / 5
 	// maxRefusalDelay bounds the time between a leader's refusal and its report to the caller.
@@ -43,11 +42,12 @@ type queueEntry struct {
 
 // txnQueueState is an attempt's part in the wait queues. It belongs to the loop, but priority is constant once Begin is done.
 type txnQueueState struct {
-	entry        *queueEntry        // What the attempt waits for or holds, or nil.
-	priority     keyspace.Timestamp // 0 unless the spans were granted.
-	callDeadline time.Duration      // When the caller gives up all attempts, or 0.
-	grantedAt    time.Duration      // 0 unless this coordinator has obtained the grant.
-	duration     time.Duration      // From the grant, or else the StartTS, to the first releaseSnapshot.
+	entry           *queueEntry        // What the attempt waits for or holds, or nil.
+	priority        keyspace.Timestamp // 0 unless the spans were granted.
+	callDeadline    time.Duration      // When the caller gives up all attempts, or 0.
+	grantedAt       time.Duration      // 0 unless this coordinator has obtained the grant.
+	commitStartedAt time.Duration      // 0 until a commit starts.
+	duration        time.Duration      // From the grant, or else the StartTS, to the first releaseSnapshot.
 }
 
 // getHoldTimeout bounds the time for which a stalled attempt, or a gateway caller that never ends it, delays others. It
@@ -124,15 +124,14 @@ func (t *Txn) startInQueue(done func(error)) {
 // could still finish, or every grant would go to one that cannot. The leader refuses those for which it expects that.
 func (t *Txn) acquireEntry(priority keyspace.Timestamp, spans []*wire.Span, holdTimeout time.Duration, done func(error), onGrant func()) {
 	c, retry, now := t.coordinator, t.options.Retry, t.coordinator.loop.Now()
-	byShard := c.groupSpans(spans)
-	entry := &queueEntry{priority: priority, attempt: uint32(retry.Attempt), shards: slices.Sorted(maps.Keys(byShard)), renewAt: now + renewalInterval, deadline: math.MaxInt64}
+	entry := &queueEntry{priority: priority, attempt: uint32(retry.Attempt), deadline: math.MaxInt64}
 	var maxWaitMs uint32
 	if t.queue.callDeadline != 0 {
 		// The previous attempt may have spent most of the call's timeout behind a lock, so its duration is only an upper bound.
 		margin := min(max(t.queue.callDeadline-now, 0)/4, retry.getHoldTimeout())
 		entry.deadline, maxWaitMs = t.queue.callDeadline-margin, max(1, countMilliseconds(t.queue.callDeadline-2*margin-now))
 	}
-	entry.pendingShards, entry.done = slices.Clone(entry.shards), func(err error) {
+	entry.done = func(err error) {
 		switch {
 		case err == nil:
 			entry.deadline = c.loop.Now() + holdTimeout
@@ -151,15 +150,21 @@ func (t *Txn) acquireEntry(priority keyspace.Timestamp, spans []*wire.Span, hold
 		}
 	}
 	t.queue.entry = entry
+	c.requestEntry(entry, c.groupSpans(spans), &wire.AcquireSpansRequest{MaxWaitMs: maxWaitMs, MaxLockAgeMs: countMilliseconds(retry.getHoldTimeout())})
+}
+
+// requestEntry sends each shard a copy of template with its spans, and renews entry until its release.
+func (c *Coordinator) requestEntry(entry *queueEntry, byShard map[keyspace.GroupID][]*wire.Span, template *wire.AcquireSpansRequest) {
+	entry.shards, entry.renewAt = slices.Sorted(maps.Keys(byShard)), c.loop.Now()+renewalInterval
+	entry.pendingShards = slices.Clone(entry.shards)
 	c.queueEntries.pushBack(&entry.node, entry)
 	c.scheduleRenewals()
 	for _, shard := range entry.shards {
-		body := &wire.AcquireSpansRequest{
-			Priority: priority, Attempt: entry.attempt, Spans: byShard[shard], MaxWaitMs: maxWaitMs, MaxLockAgeMs: countMilliseconds(retry.getHoldTimeout()),
-		}
+		body := template.CloneVT()
+		body.Priority, body.Attempt, body.Spans = entry.priority, entry.attempt, byShard[shard]
 		c.call(&wire.Request{Group: shard, Body: &wire.Request_AcquireSpans{AcquireSpans: body}}, func(response *wire.Response) {
 			switch {
-			case response.Error.GetCode() == wire.ErrorCode_OVERLOADED && maxWaitMs != 0:
+			case response.Error.GetCode() == wire.ErrorCode_OVERLOADED && template.MaxWaitMs != 0:
 				c.releaseEntry(entry, refusalError(shard))
 			case response.Error != nil:
 				c.releaseEntry(entry, errNotGranted)
@@ -241,28 +246,4 @@ func (t *Txn) leaveQueue() {
 	if t.queue.entry != nil {
 		t.coordinator.releaseEntry(t.queue.entry, ErrClosed)
 	}
-}
-
-// reportConflict follows the failure of an attempt with err, and reads the caller's fields of t. If a retry may come
-// without a RetryState, it makes the wait queues of its keys pause. See waitqueue.PauseTable.
-func (t *Txn) reportConflict(err error) {
-	if err == nil || t.options.UsesRetry || t.options.Retry.Attempt > 0 || getConflictKey(err) == nil {
-		return
-	}
-	c := t.coordinator
-	byShard := c.groupSpans(t.chooseSpans(getConflictKey(err)))
-	c.loop.Post(func() {
-		if t.queue.duration > rpc.QueuePauseDuration { // No pause would suffice.
-			return
-		}
-		for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-			body := &wire.ReportConflictRequest{StartTs: t.startTS.Load()}
-			for _, span := range byShard[shard] {
-				if span.Range == nil && span.Mode != wire.SpanMode_SPAN_MODE_ADD {
-					body.Keys = append(body.Keys, span.Key)
-				}
-			}
-			c.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ReportConflict{ReportConflict: body}})
-		}
-	})
 }

@@ -74,6 +74,10 @@ func (s attemptState) encodeRetryToken(next coordinator.RetryState, shardCount i
 		if token := (attemptState{retry: next}).encode(); len(token) <= maxRetryTokenSize {
 			return token
 		}
+		if next.ReportedKeys != nil {
+			next.ReportedKeys = nil // Their pauses expire by themselves.
+			continue
+		}
 		for _, span := range next.Spans {
 			widenToPrefix(span, prefixSize, shardCount)
 		}
@@ -96,7 +100,7 @@ func widenToPrefix(span *wire.Span, prefixSize, shardCount int) {
 func (s attemptState) encode() string {
 	payload, _ := (&wire.AttemptState{
 		Priority: s.retry.Priority, Attempt: uint32(min(s.retry.Attempt, maxAttemptCount)), Spans: s.retry.Spans,
-		DurationMs: uint32(s.retry.Duration.Milliseconds()), StartedAtMs: s.startedAtMs, IsWriteOnly: s.isWriteOnly,
+		DurationMs: uint32(s.retry.Duration.Milliseconds()), StartedAtMs: s.startedAtMs, IsWriteOnly: s.isWriteOnly, ReportedKeys: s.retry.ReportedKeys,
 	}).MarshalVT() // The generated encoder never fails.
 	return base64.RawURLEncoding.EncodeToString(attemptFormat.encode(payload))
 }
@@ -109,7 +113,7 @@ func decodeAttemptState(fieldName, text string) (attemptState, error) {
 		return attemptState{}, newDamagedStateError(fieldName)
 	}
 	retry := coordinator.RetryState{
-		Attempt: int(decoded.Attempt), Priority: decoded.Priority, Spans: decoded.Spans,
+		Attempt: int(decoded.Attempt), Priority: decoded.Priority, Spans: decoded.Spans, ReportedKeys: decoded.ReportedKeys,
 		Duration: min(time.Duration(decoded.DurationMs)*time.Millisecond, maxAttemptDuration),
 	}
 	return attemptState{retry: retry, isWriteOnly: decoded.IsWriteOnly, startedAtMs: decoded.StartedAtMs}, nil
@@ -118,7 +122,10 @@ func decodeAttemptState(fieldName, text string) (attemptState, error) {
 // isValidAttemptState reports whether state is that of a next_txn or of a rerun. Anyone can compute the checksum.
 func isValidAttemptState(state *wire.AttemptState) bool {
 	if state.IsWriteOnly {
-		return state.Attempt == 0 && len(state.Spans) == 0
+		return state.Attempt == 0 && len(state.Spans)+len(state.ReportedKeys) == 0
+	}
+	if len(state.ReportedKeys) > rpc.MaxSpanCount {
+		return false
 	}
 	return state.Attempt >= 1 && state.Attempt <= maxAttemptCount && (len(state.Spans) == 0 || state.Priority != 0 && rpc.CheckSpans(state.Spans) == nil)
 }

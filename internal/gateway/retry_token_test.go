@@ -123,8 +123,12 @@ func TestTurnOfAReadOnlyAttemptFollowsThePreviousDuration(t *testing.T) {
 	require.NoError(t, h.waitForTurn(key, 7*time.Second))
 }
 
-// The transaction scans a range on all shards, and takes 200 ms per attempt.
-func TestScanWithRetryTokenCommitsBesideInserts(t *testing.T) {
+func TestScanWithRetryTokenCommitsBesideInserts(t *testing.T) { commitScanBesideInserts(t, true) }
+
+func TestScanWithoutRetryTokenCommitsBesideInserts(t *testing.T) { commitScanBesideInserts(t, false) }
+
+// commitScanBesideInserts commits one transaction that scans a range on all shards, and takes 200 ms per attempt.
+func commitScanBesideInserts(t *testing.T, usesToken bool) {
 	h := startHarness(t)
 	client, err := primakv.Open(t.Context(), primakv.Config{Endpoints: h.endpoints})
 	require.NoError(t, err)
@@ -172,8 +176,9 @@ func TestScanWithRetryTokenCommitsBesideInserts(t *testing.T) {
 			t.Logf("the commit took %d attempts", attemptCount+1)
 			break
 		}
-		requireCode(t, connect.CodeAborted, err)
-		retryToken = getErrorMetadata(t, err, "primakv-retry-token")
+		if requireCode(t, connect.CodeAborted, err); usesToken {
+			retryToken = getErrorMetadata(t, err, "primakv-retry-token")
+		}
 	}
 	stop()
 	require.NoError(t, inserter.Wait())

@@ -75,6 +75,7 @@ func (s service) createHandle(ctx context.Context, primary []byte, state attempt
 	if len(state.retry.Spans) > 0 {
 		state.startedAtMs = time.Now().UnixMilli()
 	}
+	state.retry.ReportedKeys = nil // Begin has retracted them.
 	txn.Release()
 	id := txn.ID()
 	id.IsPrimaryFirst = true

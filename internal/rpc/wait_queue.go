@@ -13,6 +13,9 @@ const MaxSpanCount = 64
 // QueueEntryTTL is how long a leader keeps an entry of its wait queue without a heartbeat.
 const QueueEntryTTL = 250 * time.Millisecond
 
+// MinHoldTimeout is the least time for which an attempt may hold its spans.
+const MinHoldTimeout = 100 * time.Millisecond
+
 // QueuePauseDuration is how long a wait queue pauses for the attempts that have no priority.
 const QueuePauseDuration = 100 * time.Millisecond
 

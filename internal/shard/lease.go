@@ -29,6 +29,7 @@ type lease struct {
 func (l *leader) observeTimestamp(ts keyspace.Timestamp) {
 	if ts > l.lease.maxTS {
 		l.lease.maxTS = ts
+		l.queue.ages.RecordTimestamp(ts, l.config.Loop.Now())
 		l.scheduleOracleSync()
 	}
 }

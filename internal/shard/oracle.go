@@ -134,6 +134,7 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	l.waiters[awaitsOracleReply], l.waiters[awaitsNextOracleSync], l.oracle.latestTS = nil, nil, oracleTS
 	l.waiterCount -= len(checked) + len(arrived)
 	l.config.Signer.RecordTimestamp(oracleTS)
+	l.queue.ages.RecordTimestamp(oracleTS, l.config.Loop.Now())
 	for index := range checked {
 		checked[index].precedesOracleTS = true
 	}

@@ -20,10 +20,17 @@ import (
 // waitQueue is the leader's state of contended keys.
 type waitQueue struct {
 	waitqueue.Queue[request]
-	pauses waitqueue.PauseTable
+	pauses    waitqueue.PauseTable
+	loops     waitqueue.LoopTable
+	ages      waitqueue.AgeTable
+	sampledAt time.Duration // See sampleOracle.
 }
 
-func (s *Shard) checkSpans(spans []*wire.Span) *wire.Error {
+func (s *Shard) checkAcquireSpans(acquire *wire.AcquireSpansRequest) *wire.Error {
+	spans, shards := acquire.Spans, acquire.Loop.GetShards()
+	if len(shards) > s.config.ShardCount || slices.ContainsFunc(shards, func(shard keyspace.GroupID) bool { return shard == 0 || int(shard) > s.config.ShardCount }) {
+		return rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "loop.shards must be at most %[1]d numbers from 1 to %[1]d", s.config.ShardCount)
+	}
 	if err := rpc.CheckSpans(spans); err != nil {
 		return err
 	}
@@ -45,6 +52,10 @@ func (l *leader) handleAcquireSpans(r request, acquire *wire.AcquireSpansRequest
 		}
 	}
 	if l.failIfWithdrawn(r) {
+		return
+	}
+	if acquire.Loop != nil {
+		r.Reply(new(wire.Response))
 		return
 	}
 	for _, span := range acquire.Spans {
@@ -74,19 +85,21 @@ func (l *leader) handleAcquireSpans(r request, acquire *wire.AcquireSpansRequest
 
 // addQueueEntry returns false if it has refused r.
 func (l *leader) addQueueEntry(r request, acquire *wire.AcquireSpansRequest) bool {
-	now, hasEndedPause := l.config.Loop.Now(), false
+	now, isRepeated := l.config.Loop.Now(), l.queue.HasEntry(acquire.Priority, acquire.Attempt)
 	for _, span := range acquire.Spans {
-		hasEndedPause = l.queue.pauses.RecordRetry(span.Key, acquire.Priority, now) || hasEndedPause
+		if acquire.Loop == nil {
+			l.retractConflict(span.Key, acquire.Priority)
+		}
 		if l.queue.HasKey(span.Key) {
 			l.contention.record(span.Key, now)
 		}
 	}
 	replaced, err := l.queue.Add(acquire, now)
+	if err == nil && acquire.Loop != nil && !isRepeated {
+		l.startInferredEntry(acquire)
+	}
 	l.scheduleSweep()
 	l.wakeSuccessors(replaced)
-	if hasEndedPause {
-		l.wake(&l.waiters[awaitsPauseEnd])
-	}
 	switch {
 	case errors.Is(err, waitqueue.ErrSuperseded):
 		r.Fail(rpc.Errorf(wire.ErrorCode_CONFLICT, "attempt %d with priority %d: %v", acquire.Attempt, acquire.Priority, err))
@@ -169,7 +182,7 @@ func (l *leader) yieldToQueue(r request, prewrite *wire.PrewriteRequest) bool {
 	if l.queue.Len() == 0 && l.queue.pauses.IsEmpty(now) {
 		return false
 	}
-	priority := l.queue.GetPriority(prewrite.StartTs, prewrite.Priority)
+	priority := l.queue.GetPriority(prewrite.StartTs, cmp.Or(prewrite.Priority, l.getInferredPriority(prewrite)))
 	for _, mutation := range prewrite.Mutations {
 		span := wire.Span{Key: mutation.Key}
 		if mutation.Operation == wire.Operation_ADD {
@@ -200,6 +213,9 @@ func (l *leader) yieldToQueue(r request, prewrite *wire.PrewriteRequest) bool {
 // wait for the entry in flight. A one-phase commit has its timestamp, so the next holder takes its own during the replication.
 func (l *leader) expediteCommand(prewrite *wire.PrewriteRequest, command *wire.ShardCommand) {
 	if prewrite.Priority == 0 {
+		if command.OnePhaseCommitTs != 0 {
+			l.releaseInferredEntry(prewrite.StartTs)
+		}
 		return
 	}
 	l.config.Replica.RequestUrgentProposal()
@@ -224,6 +240,7 @@ func (l *leader) fixEarlyReadTS(r *request, ts keyspace.Timestamp) *wire.ReadReq
 // recordCommitInQueue sends the outcome of a holder's primary record to the secondaries, where the next holder waits. The
 // coordinator's own Finalize follows one hop later.
 func (l *leader) recordCommitInQueue(prewrite *wire.PrewriteRequest, commitTS keyspace.Timestamp) {
+	l.releaseInferredEntry(prewrite.StartTs)
 	switch now := l.config.Loop.Now(); {
 	case prewrite.Priority != 0 && len(prewrite.Participants) > 1 && l.state.HoldsKey(prewrite.Primary):
 		finalize := &wire.FinalizeRequest{StartTs: prewrite.StartTs, Primary: prewrite.Primary, State: wire.TxnState_COMMITTED, CommitTs: commitTS}
@@ -243,15 +260,6 @@ func (l *leader) sendToOtherShards(shards []keyspace.GroupID, request *wire.Requ
 			l.config.Caller.Send(request)
 		}
 	}
-}
-
-func (l *leader) handleReportConflict(r request, report *wire.ReportConflictRequest) {
-	for _, key := range report.Keys[:min(len(report.Keys), rpc.MaxSpanCount)] {
-		if len(key) > 0 {
-			l.queue.pauses.RecordConflict(key, report.StartTs, l.config.Loop.Now())
-		}
-	}
-	r.Reply(new(wire.Response))
 }
 
 // lendPriority gives holder the oldest priority among the waiters for its locks. Its prewrite on another shard could
@@ -290,6 +298,7 @@ func (l *leader) handleInheritPriority(r request, inherit *wire.InheritPriorityR
 }
 
 func (l *leader) sweepQueue() {
+	l.sampleOracle()
 	for _, expired := range l.queue.RemoveExpired(l.config.Loop.Now()) {
 		l.wakeSuccessors(expired)
 	}

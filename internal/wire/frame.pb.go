@@ -848,6 +848,7 @@ type Response struct {
 	//	*Response_RestoreState
 	//	*Response_Fence
 	//	*Response_Settlement
+	//	*Response_InferredLoop
 	//	*Response_DelegateCommit
 	//	*Response_Forwarded
 	Body          isResponse_Body `protobuf_oneof:"body"`
@@ -1019,6 +1020,15 @@ func (x *Response) GetSettlement() *SettlementResponse {
 	return nil
 }
 
+func (x *Response) GetInferredLoop() *InferredLoop {
+	if x != nil {
+		if x, ok := x.Body.(*Response_InferredLoop); ok {
+			return x.InferredLoop
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetDelegateCommit() *DelegateCommitResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_DelegateCommit); ok {
@@ -1085,6 +1095,10 @@ type Response_Settlement struct {
 	Settlement *SettlementResponse `protobuf:"bytes,70,opt,name=settlement,proto3,oneof"`
 }
 
+type Response_InferredLoop struct {
+	InferredLoop *InferredLoop `protobuf:"bytes,33,opt,name=inferred_loop,json=inferredLoop,proto3,oneof"`
+}
+
 type Response_DelegateCommit struct {
 	DelegateCommit *DelegateCommitResponse `protobuf:"bytes,40,opt,name=delegate_commit,json=delegateCommit,proto3,oneof"`
 }
@@ -1115,6 +1129,8 @@ func (*Response_RestoreState) isResponse_Body() {}
 func (*Response_Fence) isResponse_Body() {}
 
 func (*Response_Settlement) isResponse_Body() {}
+
+func (*Response_InferredLoop) isResponse_Body() {}
 
 func (*Response_DelegateCommit) isResponse_Body() {}
 
@@ -1395,7 +1411,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05admin\x18\x14 \x01(\v2\x1a.primakv.wire.AdminRequestH\x00R\x05adminB\x06\n" +
 	"\x04bodyJ\x04\b\x16\x10\x17\"4\n" +
 	"\vPingRequest\x12%\n" +
-	"\x0eaccepts_closed\x18\x01 \x01(\bR\racceptsClosed\"\x8d\a\n" +
+	"\x0eaccepts_closed\x18\x01 \x01(\bR\racceptsClosed\"\xd0\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05error\x18\x02 \x01(\v2\x13.primakv.wire.ErrorR\x05error\x12$\n" +
@@ -1416,7 +1432,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05fence\x18\x1f \x01(\v2\x1b.primakv.wire.FenceResponseH\x00R\x05fence\x12B\n" +
 	"\n" +
 	"settlement\x18F \x01(\v2 .primakv.wire.SettlementResponseH\x00R\n" +
-	"settlement\x12O\n" +
+	"settlement\x12A\n" +
+	"\rinferred_loop\x18! \x01(\v2\x1a.primakv.wire.InferredLoopH\x00R\finferredLoop\x12O\n" +
 	"\x0fdelegate_commit\x18( \x01(\v2$.primakv.wire.DelegateCommitResponseH\x00R\x0edelegateCommit\x12\x1e\n" +
 	"\tforwarded\x18) \x01(\fH\x00R\tforwardedB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
@@ -1528,7 +1545,8 @@ var file_wire_frame_proto_goTypes = []any{
 	(*WatchResponse)(nil),              // 42: primakv.wire.WatchResponse
 	(*FenceResponse)(nil),              // 43: primakv.wire.FenceResponse
 	(*SettlementResponse)(nil),         // 44: primakv.wire.SettlementResponse
-	(TxnState)(0),                      // 45: primakv.wire.TxnState
+	(*InferredLoop)(nil),               // 45: primakv.wire.InferredLoop
+	(TxnState)(0),                      // 46: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1574,15 +1592,16 @@ var file_wire_frame_proto_depIdxs = []int32{
 	32, // 40: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
 	43, // 41: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
 	44, // 42: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
-	7,  // 43: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	45, // 44: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	8,  // 45: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 46: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	45, // 43: primakv.wire.Response.inferred_loop:type_name -> primakv.wire.InferredLoop
+	7,  // 44: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	46, // 45: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 46: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 47: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1638,6 +1657,7 @@ func file_wire_frame_proto_init() {
 		(*Response_RestoreState)(nil),
 		(*Response_Fence)(nil),
 		(*Response_Settlement)(nil),
+		(*Response_InferredLoop)(nil),
 		(*Response_DelegateCommit)(nil),
 		(*Response_Forwarded)(nil),
 	}

@@ -159,7 +159,9 @@ type AcquireSpansRequest struct {
 	// Unless 0, the leader answers OVERLOADED at once if it expects a longer wait.
 	MaxWaitMs uint32 `protobuf:"varint,4,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	// The request does not wait for a lock that is older than this.
-	MaxLockAgeMs  uint32 `protobuf:"varint,5,opt,name=max_lock_age_ms,json=maxLockAgeMs,proto3" json:"max_lock_age_ms,omitempty"`
+	MaxLockAgeMs uint32 `protobuf:"varint,5,opt,name=max_lock_age_ms,json=maxLockAgeMs,proto3" json:"max_lock_age_ms,omitempty"`
+	// If set, the entry is for the next attempt of this loop, and is granted at once. Since cluster version 5.
+	Loop          *InferredLoop `protobuf:"bytes,6,opt,name=loop,proto3" json:"loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,138 @@ func (x *AcquireSpansRequest) GetMaxLockAgeMs() uint32 {
 	return 0
 }
 
+func (x *AcquireSpansRequest) GetLoop() *InferredLoop {
+	if x != nil {
+		return x.Loop
+	}
+	return nil
+}
+
+// InferredLoop answers the ReportConflictRequest of a retry loop that passes no priority and starves.
+type InferredLoop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start timestamp of its first known attempt.
+	Priority uint64 `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The next attempt begins between these times after the failure.
+	MinDelayMs uint32 `protobuf:"varint,2,opt,name=min_delay_ms,json=minDelayMs,proto3" json:"min_delay_ms,omitempty"`
+	MaxDelayMs uint32 `protobuf:"varint,3,opt,name=max_delay_ms,json=maxDelayMs,proto3" json:"max_delay_ms,omitempty"`
+	// It commits within this time.
+	MaxAgeMs uint32 `protobuf:"varint,4,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// The age of the failed attempt at its prewrite.
+	PrewriteAgeUs uint32 `protobuf:"varint,5,opt,name=prewrite_age_us,json=prewriteAgeUs,proto3" json:"prewrite_age_us,omitempty"`
+	// The failed attempt had an entry already, which the new one replaces.
+	IsExtension bool `protobuf:"varint,6,opt,name=is_extension,json=isExtension,proto3" json:"is_extension,omitempty"`
+	// The entry also admits an attempt that is much shorter than the failed one.
+	AdmitsShortAttempt bool `protobuf:"varint,10,opt,name=admits_short_attempt,json=admitsShortAttempt,proto3" json:"admits_short_attempt,omitempty"`
+	// The coordinator adds the other fields: the start timestamp of the failed attempt, whether that wrote in one of
+	// its ranges, and the shards of the entry.
+	FailedTs       uint64   `protobuf:"varint,7,opt,name=failed_ts,json=failedTs,proto3" json:"failed_ts,omitempty"`
+	WritesInRanges bool     `protobuf:"varint,8,opt,name=writes_in_ranges,json=writesInRanges,proto3" json:"writes_in_ranges,omitempty"`
+	Shards         []uint32 `protobuf:"varint,9,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InferredLoop) Reset() {
+	*x = InferredLoop{}
+	mi := &file_wire_wait_queue_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InferredLoop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InferredLoop) ProtoMessage() {}
+
+func (x *InferredLoop) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_wait_queue_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InferredLoop.ProtoReflect.Descriptor instead.
+func (*InferredLoop) Descriptor() ([]byte, []int) {
+	return file_wire_wait_queue_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InferredLoop) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *InferredLoop) GetMinDelayMs() uint32 {
+	if x != nil {
+		return x.MinDelayMs
+	}
+	return 0
+}
+
+func (x *InferredLoop) GetMaxDelayMs() uint32 {
+	if x != nil {
+		return x.MaxDelayMs
+	}
+	return 0
+}
+
+func (x *InferredLoop) GetMaxAgeMs() uint32 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *InferredLoop) GetPrewriteAgeUs() uint32 {
+	if x != nil {
+		return x.PrewriteAgeUs
+	}
+	return 0
+}
+
+func (x *InferredLoop) GetIsExtension() bool {
+	if x != nil {
+		return x.IsExtension
+	}
+	return false
+}
+
+func (x *InferredLoop) GetAdmitsShortAttempt() bool {
+	if x != nil {
+		return x.AdmitsShortAttempt
+	}
+	return false
+}
+
+func (x *InferredLoop) GetFailedTs() uint64 {
+	if x != nil {
+		return x.FailedTs
+	}
+	return 0
+}
+
+func (x *InferredLoop) GetWritesInRanges() bool {
+	if x != nil {
+		return x.WritesInRanges
+	}
+	return false
+}
+
+func (x *InferredLoop) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // ReleaseSpansRequest removes an entry, unless it is that of a later attempt.
 type ReleaseSpansRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +374,7 @@ type ReleaseSpansRequest struct {
 
 func (x *ReleaseSpansRequest) Reset() {
 	*x = ReleaseSpansRequest{}
-	mi := &file_wire_wait_queue_proto_msgTypes[2]
+	mi := &file_wire_wait_queue_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +386,7 @@ func (x *ReleaseSpansRequest) String() string {
 func (*ReleaseSpansRequest) ProtoMessage() {}
 
 func (x *ReleaseSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_wait_queue_proto_msgTypes[2]
+	mi := &file_wire_wait_queue_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +399,7 @@ func (x *ReleaseSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSpansRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseSpansRequest) Descriptor() ([]byte, []int) {
-	return file_wire_wait_queue_proto_rawDescGZIP(), []int{2}
+	return file_wire_wait_queue_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReleaseSpansRequest) GetPriority() uint64 {
@@ -293,7 +427,7 @@ type InheritPriorityRequest struct {
 
 func (x *InheritPriorityRequest) Reset() {
 	*x = InheritPriorityRequest{}
-	mi := &file_wire_wait_queue_proto_msgTypes[3]
+	mi := &file_wire_wait_queue_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +439,7 @@ func (x *InheritPriorityRequest) String() string {
 func (*InheritPriorityRequest) ProtoMessage() {}
 
 func (x *InheritPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_wait_queue_proto_msgTypes[3]
+	mi := &file_wire_wait_queue_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +452,7 @@ func (x *InheritPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritPriorityRequest.ProtoReflect.Descriptor instead.
 func (*InheritPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_wire_wait_queue_proto_rawDescGZIP(), []int{3}
+	return file_wire_wait_queue_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InheritPriorityRequest) GetStartTs() uint64 {
@@ -340,14 +474,23 @@ type ReportConflictRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	// The keys of this shard that the attempt needed unchanged.
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The time of the failure on the sender's monotonic clock, and the time since the snapshot. Both are 0 at a gateway.
+	FailedAtUs uint64 `protobuf:"varint,3,opt,name=failed_at_us,json=failedAtUs,proto3" json:"failed_at_us,omitempty"`
+	DurationUs uint64 `protobuf:"varint,4,opt,name=duration_us,json=durationUs,proto3" json:"duration_us,omitempty"`
+	// The part of the attempt that its commit took.
+	CommitDurationUs uint64 `protobuf:"varint,5,opt,name=commit_duration_us,json=commitDurationUs,proto3" json:"commit_duration_us,omitempty"`
+	// The leader can tell the duration: it has served a read of the attempt, or the write that caused the conflict.
+	HasRead bool `protobuf:"varint,6,opt,name=has_read,json=hasRead,proto3" json:"has_read,omitempty"`
+	// The keys of an earlier report of start_ts, whose retry has a priority and does not acquire them.
+	RetractedKeys [][]byte `protobuf:"bytes,7,rep,name=retracted_keys,json=retractedKeys,proto3" json:"retracted_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportConflictRequest) Reset() {
 	*x = ReportConflictRequest{}
-	mi := &file_wire_wait_queue_proto_msgTypes[4]
+	mi := &file_wire_wait_queue_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +502,7 @@ func (x *ReportConflictRequest) String() string {
 func (*ReportConflictRequest) ProtoMessage() {}
 
 func (x *ReportConflictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_wait_queue_proto_msgTypes[4]
+	mi := &file_wire_wait_queue_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +515,7 @@ func (x *ReportConflictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportConflictRequest.ProtoReflect.Descriptor instead.
 func (*ReportConflictRequest) Descriptor() ([]byte, []int) {
-	return file_wire_wait_queue_proto_rawDescGZIP(), []int{4}
+	return file_wire_wait_queue_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportConflictRequest) GetStartTs() uint64 {
@@ -389,6 +532,41 @@ func (x *ReportConflictRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *ReportConflictRequest) GetFailedAtUs() uint64 {
+	if x != nil {
+		return x.FailedAtUs
+	}
+	return 0
+}
+
+func (x *ReportConflictRequest) GetDurationUs() uint64 {
+	if x != nil {
+		return x.DurationUs
+	}
+	return 0
+}
+
+func (x *ReportConflictRequest) GetCommitDurationUs() uint64 {
+	if x != nil {
+		return x.CommitDurationUs
+	}
+	return 0
+}
+
+func (x *ReportConflictRequest) GetHasRead() bool {
+	if x != nil {
+		return x.HasRead
+	}
+	return false
+}
+
+func (x *ReportConflictRequest) GetRetractedKeys() [][]byte {
+	if x != nil {
+		return x.RetractedKeys
+	}
+	return nil
+}
+
 // AttemptState is the content of a gateway's retry token, and of the prefix of a txn field.
 type AttemptState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -400,14 +578,16 @@ type AttemptState struct {
 	// The Unix time at which the attempt got its spans, or 0.
 	StartedAtMs int64 `protobuf:"varint,5,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
 	// The ID is a next_txn.
-	IsWriteOnly   bool `protobuf:"varint,6,opt,name=is_write_only,json=isWriteOnly,proto3" json:"is_write_only,omitempty"`
+	IsWriteOnly bool `protobuf:"varint,6,opt,name=is_write_only,json=isWriteOnly,proto3" json:"is_write_only,omitempty"`
+	// coordinator.RetryState.ReportedKeys. An earlier release ignores them.
+	ReportedKeys  [][]byte `protobuf:"bytes,7,rep,name=reported_keys,json=reportedKeys,proto3" json:"reported_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptState) Reset() {
 	*x = AttemptState{}
-	mi := &file_wire_wait_queue_proto_msgTypes[5]
+	mi := &file_wire_wait_queue_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +599,7 @@ func (x *AttemptState) String() string {
 func (*AttemptState) ProtoMessage() {}
 
 func (x *AttemptState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_wait_queue_proto_msgTypes[5]
+	mi := &file_wire_wait_queue_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +612,7 @@ func (x *AttemptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptState.ProtoReflect.Descriptor instead.
 func (*AttemptState) Descriptor() ([]byte, []int) {
-	return file_wire_wait_queue_proto_rawDescGZIP(), []int{5}
+	return file_wire_wait_queue_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AttemptState) GetPriority() uint64 {
@@ -477,6 +657,13 @@ func (x *AttemptState) GetIsWriteOnly() bool {
 	return false
 }
 
+func (x *AttemptState) GetReportedKeys() [][]byte {
+	if x != nil {
+		return x.ReportedKeys
+	}
+	return nil
+}
+
 var File_wire_wait_queue_proto protoreflect.FileDescriptor
 
 const file_wire_wait_queue_proto_rawDesc = "" +
@@ -486,22 +673,45 @@ const file_wire_wait_queue_proto_rawDesc = "" +
 	"\x04mode\x18\x01 \x01(\x0e2\x16.primakv.wire.SpanModeR\x04mode\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.primakv.wire.KeyRangeR\x05range\x12\x14\n" +
-	"\x05shard\x18\x04 \x01(\rR\x05shard\"\xbc\x01\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\"\xec\x01\n" +
 	"\x13AcquireSpansRequest\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12(\n" +
 	"\x05spans\x18\x03 \x03(\v2\x12.primakv.wire.SpanR\x05spans\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x04 \x01(\rR\tmaxWaitMs\x12%\n" +
-	"\x0fmax_lock_age_ms\x18\x05 \x01(\rR\fmaxLockAgeMs\"K\n" +
+	"\x0fmax_lock_age_ms\x18\x05 \x01(\rR\fmaxLockAgeMs\x12.\n" +
+	"\x04loop\x18\x06 \x01(\v2\x1a.primakv.wire.InferredLoopR\x04loop\"\xe8\x02\n" +
+	"\fInferredLoop\x12\x1a\n" +
+	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12 \n" +
+	"\fmin_delay_ms\x18\x02 \x01(\rR\n" +
+	"minDelayMs\x12 \n" +
+	"\fmax_delay_ms\x18\x03 \x01(\rR\n" +
+	"maxDelayMs\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x04 \x01(\rR\bmaxAgeMs\x12&\n" +
+	"\x0fprewrite_age_us\x18\x05 \x01(\rR\rprewriteAgeUs\x12!\n" +
+	"\fis_extension\x18\x06 \x01(\bR\visExtension\x120\n" +
+	"\x14admits_short_attempt\x18\n" +
+	" \x01(\bR\x12admitsShortAttempt\x12\x1b\n" +
+	"\tfailed_ts\x18\a \x01(\x04R\bfailedTs\x12(\n" +
+	"\x10writes_in_ranges\x18\b \x01(\bR\x0ewritesInRanges\x12\x16\n" +
+	"\x06shards\x18\t \x03(\rR\x06shards\"K\n" +
 	"\x13ReleaseSpansRequest\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\"O\n" +
 	"\x16InheritPriorityRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x04R\bpriority\"F\n" +
+	"\bpriority\x18\x02 \x01(\x04R\bpriority\"\xf9\x01\n" +
 	"\x15ReportConflictRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xd7\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12 \n" +
+	"\ffailed_at_us\x18\x03 \x01(\x04R\n" +
+	"failedAtUs\x12\x1f\n" +
+	"\vduration_us\x18\x04 \x01(\x04R\n" +
+	"durationUs\x12,\n" +
+	"\x12commit_duration_us\x18\x05 \x01(\x04R\x10commitDurationUs\x12\x19\n" +
+	"\bhas_read\x18\x06 \x01(\bR\ahasRead\x12%\n" +
+	"\x0eretracted_keys\x18\a \x03(\fR\rretractedKeys\"\xfc\x01\n" +
 	"\fAttemptState\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12(\n" +
@@ -509,7 +719,8 @@ const file_wire_wait_queue_proto_rawDesc = "" +
 	"\vduration_ms\x18\x04 \x01(\rR\n" +
 	"durationMs\x12\"\n" +
 	"\rstarted_at_ms\x18\x05 \x01(\x03R\vstartedAtMs\x12\"\n" +
-	"\ris_write_only\x18\x06 \x01(\bR\visWriteOnly*`\n" +
+	"\ris_write_only\x18\x06 \x01(\bR\visWriteOnly\x12#\n" +
+	"\rreported_keys\x18\a \x03(\fR\freportedKeys*`\n" +
 	"\bSpanMode\x12\x17\n" +
 	"\x13SPAN_MODE_EXCLUSIVE\x10\x00\x12\x12\n" +
 	"\x0eSPAN_MODE_READ\x10\x01\x12\x11\n" +
@@ -529,27 +740,29 @@ func file_wire_wait_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_wait_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_wait_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_wait_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_wait_queue_proto_goTypes = []any{
 	(SpanMode)(0),                  // 0: primakv.wire.SpanMode
 	(*Span)(nil),                   // 1: primakv.wire.Span
 	(*AcquireSpansRequest)(nil),    // 2: primakv.wire.AcquireSpansRequest
-	(*ReleaseSpansRequest)(nil),    // 3: primakv.wire.ReleaseSpansRequest
-	(*InheritPriorityRequest)(nil), // 4: primakv.wire.InheritPriorityRequest
-	(*ReportConflictRequest)(nil),  // 5: primakv.wire.ReportConflictRequest
-	(*AttemptState)(nil),           // 6: primakv.wire.AttemptState
-	(*KeyRange)(nil),               // 7: primakv.wire.KeyRange
+	(*InferredLoop)(nil),           // 3: primakv.wire.InferredLoop
+	(*ReleaseSpansRequest)(nil),    // 4: primakv.wire.ReleaseSpansRequest
+	(*InheritPriorityRequest)(nil), // 5: primakv.wire.InheritPriorityRequest
+	(*ReportConflictRequest)(nil),  // 6: primakv.wire.ReportConflictRequest
+	(*AttemptState)(nil),           // 7: primakv.wire.AttemptState
+	(*KeyRange)(nil),               // 8: primakv.wire.KeyRange
 }
 var file_wire_wait_queue_proto_depIdxs = []int32{
 	0, // 0: primakv.wire.Span.mode:type_name -> primakv.wire.SpanMode
-	7, // 1: primakv.wire.Span.range:type_name -> primakv.wire.KeyRange
+	8, // 1: primakv.wire.Span.range:type_name -> primakv.wire.KeyRange
 	1, // 2: primakv.wire.AcquireSpansRequest.spans:type_name -> primakv.wire.Span
-	1, // 3: primakv.wire.AttemptState.spans:type_name -> primakv.wire.Span
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 3: primakv.wire.AcquireSpansRequest.loop:type_name -> primakv.wire.InferredLoop
+	1, // 4: primakv.wire.AttemptState.spans:type_name -> primakv.wire.Span
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_wait_queue_proto_init() }
@@ -564,7 +777,7 @@ func file_wire_wait_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_wait_queue_proto_rawDesc), len(file_wire_wait_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

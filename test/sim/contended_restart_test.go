@@ -12,12 +12,14 @@ import (
 // openLoop starts 200 calls of Update per second, with a timeout of 2 s. Each rewrites 1 to 3 of 16 keys.
 type openLoop struct {
 	*client
-	latencies    []time.Duration
-	failureCount int
+	ownRetryDelay  time.Duration // As in contender.
+	usesRetryToken bool          // As in contender.
+	latencies      []time.Duration
+	failureCount   int
 }
 
 func (l *openLoop) startCall() {
-	call, startedAt := &contender{client: l.client, timeout: 2 * time.Second}, l.scheduler.Now()
+	call, startedAt := &contender{client: l.client, timeout: 2 * time.Second, ownRetryDelay: l.ownRetryDelay, usesRetryToken: l.usesRetryToken}, l.scheduler.Now()
 	for _, index := range l.Rand().Perm(16)[:1+l.Rand().IntN(3)] {
 		call.keys = append(call.keys, fmt.Append(nil, "list/", index))
 	}
@@ -37,13 +39,21 @@ func (l *openLoop) requireNoBacklog(t *testing.T) {
 }
 
 func TestTransactionsOfSeveralContendedKeysKeepUpWithSlowSyncs(t *testing.T) {
-	t.Parallel()
-	s := startContentionCluster(t)
-	s.settings.syncLatency = 20 * time.Millisecond
-	load := &openLoop{client: s.startClientWithShare(neverDelegate)}
-	load.startCall()
-	s.scheduler.Advance(9 * time.Second)
-	load.requireNoBacklog(t)
+	for name, load := range map[string]*openLoop{
+		"Update":      {},
+		"WithRetryOf": {ownRetryDelay: time.Nanosecond},
+		"retry token": {ownRetryDelay: contentionRoundTrip, usesRetryToken: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startContentionCluster(t)
+			s.settings.syncLatency = 20 * time.Millisecond
+			load.client = s.startClientWithShare(neverDelegate)
+			load.startCall()
+			s.scheduler.Advance(9 * time.Second)
+			load.requireNoBacklog(t)
+		})
+	}
 }
 
 func TestRollingRestartFailsNoContendedTransaction(t *testing.T) {

@@ -22,6 +22,8 @@ import (
 //	set NAME function=         changes the duration of its function
 //	sleep for=
 //	wait NAME attempts=        waits until it has tried to commit that often
+//	wait-for-pause NAME of=    waits until it has not committed for that long
+//	committed NAME             expects that it has committed
 //	commits NAME count= within= [max-attempts=]    expects further commits, and bounds the attempts per commit
 //	measure NAME for= [min-pause= max-pause= min-rate= no-failure]    bounds its longest pause and its commits per second
 //	stalls interval= function= starts single attempts on the first key at random times
@@ -73,6 +75,14 @@ func (s *simulation) runScriptLine(line scriptLine, contenders map[string]*conte
 		s.scheduler.Advance(getDuration("for"))
 	case "wait":
 		return c.waitForCount(&c.attemptCount, getArgument[int](line, "attempts"), time.Hour)
+	case "wait-for-pause":
+		for deadline := s.scheduler.Now() + 10*time.Minute; c.measureLongestPause(getDuration("of")) < getDuration("of"); {
+			if s.scheduler.Now() > deadline {
+				return errors.New("no pause")
+			}
+		}
+	case "committed":
+		return c.waitForCount(&c.commitCount, 1, 0)
 	case "commits":
 		if err := c.waitForCount(&c.commitCount, c.commitCount+getArgument[int](line, "count"), getDuration("within")); err != nil {
 			return err

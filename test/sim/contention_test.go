@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -15,8 +16,10 @@ import (
 
 const contentionRoundTrip = time.Millisecond
 
+var contentionSeed = flag.Uint64("contention-seed", 1, "seed of the tests of contended keys")
+
 func startContentionCluster(t *testing.T) *simulation {
-	s := newSimulation(1, nil)
+	s := newSimulation(*contentionSeed, nil)
 	s.settings = settings{
 		nodeCount: 3, shardCount: 8, loopCount: 1, memoryLimit: 64 << 20,
 		versionRetention: time.Minute, outcomeRetention: time.Hour, reportInterval: time.Second, replaceAfter: time.Hour,
@@ -38,7 +41,8 @@ type contender struct {
 	// getScanEnd returns the end of that scan. Nil selects the end of scanPrefix.
 	getScanEnd func() []byte
 	// nested makes one call after each scan, unless it is nil. The function continues when that has ended.
-	nested *contender
+	nested            *contender
+	writesOnlyLastKey bool // Without write, the other keys are only read.
 	// readsFirst moves the scan behind the reads and writes of keys, and behind preparationTime.
 	readsFirst          bool
 	isSnapshotIsolation bool          // Only for Update.
@@ -48,6 +52,7 @@ type contender struct {
 	// ownRetryDelay selects a retry loop around Begin, unless it is 0.
 	ownRetryDelay   time.Duration
 	omitsRetryState bool                   // That loop does not use WithRetryOf.
+	usesRetryToken  bool                   // Like the caller of a gateway, that loop shows only in its second attempt that it keeps its priority.
 	onAttempt       func(*coordinator.Txn) // Precedes each run of the function, unless it is nil.
 
 	isStopped                               bool
@@ -88,7 +93,9 @@ func (c *contender) runCall(onEnd func()) {
 		})
 	}
 	if c.ownRetryDelay > 0 {
-		call.beginAttempt(func(done func(error)) *coordinator.Txn { return c.coordinator.Begin(coordinator.Options{}, done) })
+		call.beginAttempt(func(done func(error)) *coordinator.Txn {
+			return c.coordinator.Begin(coordinator.Options{KeepsPriority: !c.omitsRetryState && !c.usesRetryToken}, done)
+		})
 		return
 	}
 	txn, err := c.coordinator.BeginLazily(coordinator.Options{UsesRetry: true, Timeout: c.timeout, SnapshotIsolation: c.isSnapshotIsolation})
@@ -194,8 +201,9 @@ func (c *contenderCall) writeKeys(txn *coordinator.Txn, keys [][]byte, nextStep 
 		read.Fetch(c.continueWith(&txn, func() {
 			values, err := read.TakeValues()
 			mustSucceed(err)
-			count := binary.LittleEndian.Uint64(append(values[0], make([]byte, 8)...))
-			mustSucceed(txn.Put(keys[0], binary.LittleEndian.AppendUint64(nil, count+1)))
+			if count := binary.LittleEndian.Uint64(append(values[0], make([]byte, 8)...)); !c.writesOnlyLastKey || len(keys) == 1 {
+				mustSucceed(txn.Put(keys[0], binary.LittleEndian.AppendUint64(nil, count+1)))
+			}
 			c.writeKeys(txn, keys[1:], nextStep)
 		}))
 	}

@@ -13,10 +13,16 @@ import (
 )
 
 // A writer locks a key outside the range and waits for its holder. The holder then waits for that lock, directly
-// or through the lock of a second writer.
+// or through the locks of other writers.
 func TestWriterThatBlocksAHolderInheritsItsPriority(t *testing.T) {
 	const ms = time.Millisecond
 	indexKey, recordKey, otherKey := []byte("{log}entry"), []byte("{a}record"), []byte("{d}record")
+	chain, usedShards := [][][]byte{{recordKey, indexKey}}, map[keyspace.GroupID]bool{keyspace.LocateKey(indexKey, 8): true, keyspace.LocateKey(recordKey, 8): true}
+	for index := 0; len(chain) < 7; index++ {
+		if key := fmt.Append(nil, "link", index); !usedShards[keyspace.LocateKey(key, 8)] {
+			usedShards[keyspace.LocateKey(key, 8)], chain = true, append(chain, [][]byte{key, chain[len(chain)-1][0]})
+		}
+	}
 	for name, test := range map[string]struct {
 		writerKeys [][][]byte
 		holderKey  []byte
@@ -25,6 +31,7 @@ func TestWriterThatBlocksAHolderInheritsItsPriority(t *testing.T) {
 		"read":            {[][][]byte{{recordKey, indexKey}}, recordKey, false},
 		"prewrite":        {[][][]byte{{recordKey, indexKey}}, recordKey, true},
 		"transitive wait": {[][][]byte{{recordKey, indexKey}, {otherKey, recordKey}}, otherKey, false},
+		"seven writers":   {chain, chain[len(chain)-1][0], false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

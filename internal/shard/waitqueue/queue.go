@@ -51,10 +51,13 @@ type Entry[W any] struct {
 	attempt   uint32
 	isGranted bool
 	spans     []*wire.Span
-	addedAt   time.Duration
-	expiresAt time.Duration
+	// holdTimeout is for how long the attempt may keep the spans after the grant.
+	holdTimeout time.Duration
+	addedAt     time.Duration
+	expiresAt   time.Duration
 	// endsAt is 0, or the time beyond which no heartbeat renews the permit of an attempt that has ended.
-	endsAt time.Duration
+	endsAt    time.Duration
+	inference *Inference // Nil unless the entry is inferred.
 }
 
 // claim is one span of an entry.
@@ -78,11 +81,12 @@ type keyQueue[W any] struct {
 
 // Queue holds the entries of one leader. The zero value is empty.
 type Queue[W any] struct {
-	entries   btree.Map[keyspace.Timestamp, *Entry[W]] // By priority.
-	keys      btree.Map[string, *keyQueue[W]]
-	ranges    claimTable[W]
-	size      int
-	inherited map[keyspace.Timestamp]inheritedPriority // By start timestamp.
+	entries    btree.Map[keyspace.Timestamp, *Entry[W]] // By priority.
+	keys       btree.Map[string, *keyQueue[W]]
+	ranges     claimTable[W]
+	size       int
+	inherited  map[keyspace.Timestamp]inheritedPriority // By start timestamp.
+	inferences []*Inference
 }
 
 type inheritedPriority struct {
@@ -121,15 +125,19 @@ func (q *Queue[W]) Add(acquire *wire.AcquireSpansRequest, now time.Duration) (re
 		return nil, ErrSuperseded
 	}
 	for _, span := range acquire.Spans {
-		if q.size >= maxSize || span.Range != nil && len(q.ranges[span.Mode]) >= maxRangeCount {
+		if q.size >= maxSize || acquire.Loop != nil && len(q.inferences) >= maxInferredCount || span.Range != nil && len(q.ranges[span.Mode]) >= maxRangeCount {
 			return removed, ErrFull
 		}
 		if acquire.MaxWaitMs != 0 && q.estimateWait(acquire.Priority, span.Key) > time.Duration(acquire.MaxWaitMs)*time.Millisecond {
 			return removed, ErrLongWait
 		}
 	}
-	entry := &Entry[W]{priority: acquire.Priority, attempt: acquire.Attempt, spans: acquire.CloneVT().Spans, addedAt: now, expiresAt: now + rpc.QueueEntryTTL}
-	q.entries.Set(entry.priority, entry)
+	acquire = acquire.CloneVT()
+	entry := &Entry[W]{priority: acquire.Priority, attempt: acquire.Attempt, spans: acquire.Spans, addedAt: now, expiresAt: now + rpc.QueueEntryTTL}
+	entry.holdTimeout = time.Duration(acquire.MaxLockAgeMs) * time.Millisecond
+	if q.entries.Set(entry.priority, entry); acquire.Loop != nil {
+		q.addInference(entry, acquire, removed)
+	}
 	for _, span := range entry.spans {
 		if span.Range == nil && !q.HasKey(span.Key) {
 			q.keys.Set(aliasKey(span.Key), &keyQueue[W]{advancedAt: now})
@@ -181,7 +189,9 @@ func (q *Queue[W]) removeEntry(priority keyspace.Timestamp, attempt uint32, now 
 	if !exists || entry.attempt > attempt {
 		return nil
 	}
-	q.entries.Delete(priority)
+	if q.entries.Delete(priority); entry.inference != nil {
+		q.inferences = slices.DeleteFunc(q.inferences, func(other *Inference) bool { return other == entry.inference })
+	}
 	q.shortenPermit(priority, entry.attempt, entry.addedAt, now)
 	for _, span := range entry.spans {
 		claims := q.getClaims(span)
@@ -258,6 +268,18 @@ func (q *Queue[W]) FindHolder(priority keyspace.Timestamp, span *wire.Span) *Ent
 		blocker = q.FindBlocker(blocker.priority, span)
 	}
 	return blocker
+}
+
+// EstimateHolderDuration returns about the duration of the first attempt in the queue of key, or 0.
+func (q *Queue[W]) EstimateHolderDuration(key []byte) (duration time.Duration) {
+	if queue, exists := q.keys.Get(aliasKey(key)); exists {
+		for _, claims := range queue.claims {
+			if len(claims) > 0 {
+				duration = max(duration, claims[0].entry.holdTimeout-rpc.MinHoldTimeout)
+			}
+		}
+	}
+	return duration
 }
 
 // InheritPriority lends priority to the transaction startTS for one TTL, and reports whether that is older than what it had.
