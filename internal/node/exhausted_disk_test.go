@@ -35,3 +35,9 @@ func TestNodeWithoutDiskSpaceIsReplaced(t *testing.T) {
 	c.waitForStatus(func(status *wire.ClusterStatus) bool { return status.Nodes[0].ReplicaCount == 0 })
 	c.writeValue("new")
 }
+
+func TestLockLimitFollowsTheFullestPeer(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	c.restartWithDisk(3, new(int64(1<<30)))
+	c.waitUntil(10*time.Millisecond, func() bool { return c.getNode(1).getLockDiskLimit() == 64<<20 })
+}

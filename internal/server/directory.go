@@ -14,6 +14,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/durable"
+	"github.com/primakv/primakv/internal/volume"
 	"github.com/primakv/primakv/internal/wal"
 )
 
@@ -63,6 +64,9 @@ func (d *dataDirectory) open(path string) error {
 		return err
 	}
 	d.lock, err = vfs.Default.Lock(d.getPath(lockFileName))
+	if volume.IsOutOfSpace(err) && volume.ReleaseBallast(d.path) {
+		d.lock, err = vfs.Default.Lock(d.getPath(lockFileName))
+	}
 	if _, isOpenError := errors.AsType[*fs.PathError](err); isOpenError {
 		return err
 	}

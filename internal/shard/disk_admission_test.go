@@ -143,3 +143,13 @@ func TestRefusedTxnStaysAbortedWithoutARecordBelowTheHorizon(t *testing.T) {
 	require.Contains(t, h.runLine("status txn=4"), "TXN_TOO_OLD")
 	require.Contains(t, h.runLine("status txn=100"), "status 100: none")
 }
+
+func TestPacedPrewriteIsCheckedAgain(t *testing.T) {
+	h := newDiskHarness(t, lowMebibytes, 3)
+	h.disk.ReplicaCount = 1000
+	value := strings.Repeat("y", 15<<10) // It takes about 150 ms.
+	require.Contains(t, h.sendPrewrite(0, "txn=20 put=(b:"+value+")"), "prepared")
+	require.Empty(t, h.sendPrewrite(0, "txn=30 put=(c:"+value+")"))
+	h.disk.Space = &wire.DiskSpace{FreeBytes: fullMebibytes << 20, ReserveBytes: 300 << 20}
+	require.Contains(t, h.runLine("sleep ms=200"), "prewrite 30: error DISK_FULL")
+}

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -26,7 +27,12 @@ const (
 type ballast struct {
 	path      string
 	allocate  func(file *os.File, offset, length int64) error
+	truncate  func(path string, size int64) error
 	hasFailed bool // The last allocation has failed, for another reason than a lack of space.
+}
+
+func newBallast(directory string) *ballast {
+	return &ballast{path: filepath.Join(directory, BallastFileName), allocate: allocateRange, truncate: os.Truncate}
 }
 
 // getSizes returns the size of the file, and the part of it that has blocks.
@@ -46,7 +52,7 @@ func (b *ballast) getSize() int64 {
 // discardIfSparse lets adjust replace the holes that a copy of the directory may have left.
 func (b *ballast) discardIfSparse() error {
 	if size, allocatedSize := b.getSizes(); allocatedSize < size {
-		return os.Truncate(b.path, 0)
+		return b.shrink(0)
 	}
 	return nil
 }
@@ -59,7 +65,7 @@ func (b *ballast) adjust(target, availableBytes int64) (isRefused bool, err erro
 	if reachable := min(target, (size+availableBytes-ballastSlack)/ballastStep*ballastStep); reachable > size {
 		err = b.grow(size, reachable)
 	} else if size > target+target/4 { // The target follows the log, which shrinks at each release.
-		err = os.Truncate(b.path, target)
+		err = b.shrink(target)
 	}
 	hadFailed := b.hasFailed
 	if b.hasFailed = err != nil && !IsOutOfSpace(err); b.hasFailed && !hadFailed {
@@ -77,12 +83,24 @@ func (b *ballast) grow(size, target int64) error {
 	for end := size; end < target; {
 		length := ballastStep - end%ballastStep
 		if err := b.allocate(file, end, length); err != nil {
-			return errors.Join(err, file.Truncate(max(end-ballastSlack, size)), file.Close())
+			return errors.Join(err, file.Close(), b.shrink(max(end-ballastSlack, size)))
 		}
 		end += length
 	}
 	return file.Close()
 }
+
+// shrink frees at least the bytes above size. At its quota, btrfs refuses a truncation, and permits only a deletion.
+func (b *ballast) shrink(size int64) error {
+	err := b.truncate(b.path, size)
+	if IsOutOfSpace(err) {
+		return os.Remove(b.path)
+	}
+	return err
+}
+
+// ReleaseBallast frees the space for one empty file in directory, before Open. It returns false if it has freed nothing.
+func ReleaseBallast(directory string) bool { return newBallast(directory).release(0, false) }
 
 // release frees the space for a write of size bytes and no more, because another program may take the excess. It
 // returns false if it has freed nothing.
@@ -91,5 +109,5 @@ func (b *ballast) release(size int64, hasStarted bool) bool {
 	if hasStarted {
 		minSize = startBallastSize
 	}
-	return current > minSize && os.Truncate(b.path, max(current-size-releaseOverhead, minSize)) == nil
+	return current > minSize && b.shrink(max(current-size-releaseOverhead, minSize)) == nil
 }

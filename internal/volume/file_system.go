@@ -13,6 +13,9 @@ import (
 // fails just before the disk is full: Pebble then deletes the output, which returns its space to the log.
 const CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
+// retryWriteSize bounds the bytes that a waiting write repeats at each attempt.
+const retryWriteSize = 64 << 10
+
 // CompactionSpaceError is the failure of a compaction's write for lack of space.
 type CompactionSpaceError struct{ Cause error }
 
@@ -113,11 +116,18 @@ func (f *file) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
+// WriteAt continues in parts of retryWriteSize. os.File.WriteAt does not count a partial write, so each attempt repeats that.
 func (f *file) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
+	partSize := len(data)
 	err = f.volume.runWithSpace(f.category, len(data), func() error {
-		count, err := f.File.WriteAt(data[writtenCount:], offset+int64(writtenCount))
-		writtenCount += count
-		return err
+		for writtenCount < len(data) {
+			count, err := f.File.WriteAt(data[writtenCount:min(writtenCount+partSize, len(data))], offset+int64(writtenCount))
+			if writtenCount += count; err != nil {
+				partSize = retryWriteSize
+				return err
+			}
+		}
+		return nil
 	})
 	return writtenCount, err
 }

@@ -82,6 +82,40 @@ func TestRefusedBallastRevealsAQuota(t *testing.T) {
 	require.EqualValues(t, 51<<20, v.ballast.getSize(), "it holds a third of the base reserve, and the log")
 }
 
+func TestBallastThatCannotBeTruncatedIsDeleted(t *testing.T) {
+	v, _ := startFullVolume(t)
+	v.mutex.Lock()
+	v.ballast.truncate = func(string, int64) error { return syscall.EDQUOT }
+	v.mutex.Unlock()
+	v.StopWaiting()
+	require.NoError(t, writeFile(v, "log", vfs.WriteCategoryUnspecified, make([]byte, 1<<20)))
+}
+
+// uncountingFile fails like os.File: it writes the bytes below limit, and returns a count of 0. Each failure raises limit.
+type uncountingFile struct {
+	vfs.File
+	limit, writtenBytes int64
+}
+
+func (f *uncountingFile) WriteAt(data []byte, offset int64) (int, error) {
+	size := min(int64(len(data)), f.limit-offset)
+	if f.writtenBytes += size; size < int64(len(data)) {
+		f.limit += 1 << 20
+		return 0, syscall.ENOSPC
+	}
+	return len(data), nil
+}
+
+func TestWaitingWriteRepeatsOnlyItsLastPart(t *testing.T) {
+	const size = 16 << 20
+	v, _ := startFullVolume(t)
+	target := &uncountingFile{limit: size / 2}
+	count, err := (&file{File: target, volume: v}).WriteAt(make([]byte, size), 0)
+	require.NoError(t, err)
+	require.Equal(t, size, count)
+	require.Less(t, target.writtenBytes, int64(2*size))
+}
+
 func TestSparseBallastIsAllocatedAgain(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -100,4 +134,11 @@ func TestStartUsesTheBallastAfterRootHasFilledTheDisk(t *testing.T) {
 	v, disk := startFullVolume(t)
 	disk.SetCapacity(0)
 	knownbug.Expect(t, writeFile(openVolume(t, disk, v.directory), "manifest", vfs.WriteCategoryUnspecified, make([]byte, 1<<10)))
+}
+
+func TestCapacityOmitsTheFilesOfOtherPrograms(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "table"), make([]byte, 8<<20), 0o600))
+	v := openVolume(t, fixedUsageFS{vfs.Default, vfs.DiskUsage{TotalBytes: 20 << 30, AvailBytes: 2 << 20}}, directory)
+	require.InDelta(t, 10<<20, v.GetCapacity(), 1<<20)
 }

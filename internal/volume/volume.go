@@ -50,7 +50,7 @@ type Volume struct {
 	hasLoggedWait          atomic.Bool // Since the last operation that was repeated with success.
 
 	mutex   sync.Mutex // Makes a change of the ballast atomic with the measurement of the free space.
-	ballast ballast
+	ballast *ballast
 
 	// Only measureSpace uses these.
 	damagedBytes, freeBytesAtWalk, ballastTarget int64
@@ -62,7 +62,7 @@ type Volume struct {
 // Open measures directory, which the caller has locked, until Close. base must be the operating system's file system or wrap it.
 func Open(base vfs.FS, directory string, logger *slog.Logger) (*Volume, error) {
 	v := &Volume{base: base, directory: directory, logger: logger, wakeup: make(chan struct{}, 1), stop: make(chan struct{})}
-	v.ballast = ballast{path: filepath.Join(directory, BallastFileName), allocate: allocateRange}
+	v.ballast = newBallast(directory)
 	if err := v.ballast.discardIfSparse(); err != nil {
 		logger.Warn("cannot replace a ballast that has holes", "error", err)
 	}
