@@ -37,7 +37,7 @@ type forwardedCall struct {
 	node              listNode[forwardedCall]
 	deadline          time.Duration // After it, the call moves to no other delegateShard. 0 after Cancel.
 	timeout           time.Duration
-	needsResend       bool // The envelope was cancelled because delegateShard has changed.
+	needsResend       bool // The envelope was cancelled because delegateShard has changed or is unreachable.
 	startedAt         time.Duration
 	hasProbed         bool // See probeShardsIfSlow.
 }
@@ -119,7 +119,7 @@ func (f *forwardingRouter) forwardCall(request *wire.Request, timeout time.Durat
 func (f *forwardingRouter) sendEnvelope(call *forwardedCall) {
 	call.envelope.Group, call.needsResend = f.delegateShard, false
 	f.Router.Call(call.envelope, call.deadline-f.loop.Now(), func(response *wire.Response) {
-		if call.needsResend {
+		if call.needsResend && !f.shouldBypassDelegate(call) {
 			f.sendEnvelope(call)
 			return
 		}
@@ -127,12 +127,20 @@ func (f *forwardingRouter) sendEnvelope(call *forwardedCall) {
 		delete(f.callsByRequest, call.request)
 		// A delegate without memory has not passed the request on. Its refusal is not that of the request's shard.
 		isRefused := response.Error.GetCode() == wire.ErrorCode_OVERLOADED && call.request.GetDelegateCommit() == nil
-		if isRefused && call.deadline != 0 {
+		switch {
+		case call.needsResend:
+			f.Router.Call(call.request, call.deadline-f.loop.Now(), call.done)
+		case isRefused && call.deadline != 0:
 			f.Router.Call(call.request, call.timeout, call.done)
-		} else {
+		default:
 			call.done(unwrapResponse(response))
 		}
 	})
+}
+
+// shouldBypassDelegate reports whether call is for the metadata group, which may have a leader although no shard has one.
+func (f *forwardingRouter) shouldBypassDelegate(call *forwardedCall) bool {
+	return call.request.Group == keyspace.MetadataGroup && f.Router.IsUnreachable(f.delegateShard)
 }
 
 func unwrapResponse(envelope *wire.Response) *wire.Response {
@@ -164,7 +172,7 @@ func (f *forwardingRouter) checkDelegateShard() {
 	}
 	for call := range f.calls.iterate {
 		f.probeShardsIfSlow(call, slowCallAge)
-		if call.envelope.Group != f.delegateShard && f.loop.Now() < call.deadline {
+		if (call.envelope.Group != f.delegateShard || f.shouldBypassDelegate(call)) && f.loop.Now() < call.deadline {
 			call.needsResend = true
 			f.Router.Cancel(call.envelope)
 		}
