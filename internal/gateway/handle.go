@@ -21,6 +21,8 @@ const (
 	maxAttemptCount = 255
 	// maxRetryTokenSize is half of the metadata that gRPC clients accept by default.
 	maxRetryTokenSize = 4 << 10
+	// maxAttemptStateSize exceeds the text of a retry token, and of the state for wait_for_turn, which has a whole key in base64.
+	maxAttemptStateSize = 2 * keyspace.MaxKeySize
 )
 
 // txnHandle is the content of a txn field: the state that the Go client keeps in memory for an attempt.
@@ -107,8 +109,7 @@ func (s attemptState) encode() string {
 
 func decodeAttemptState(fieldName, text string) (attemptState, error) {
 	var decoded wire.AttemptState
-	// A txn field has a few bytes more than its token.
-	token, err := base64.RawURLEncoding.Strict().DecodeString(text[:min(len(text), 2*maxRetryTokenSize)])
+	token, err := base64.RawURLEncoding.Strict().DecodeString(text[:min(len(text), maxAttemptStateSize)])
 	if payload, ok := attemptFormat.decode(token); err != nil || !ok || decoded.UnmarshalVT(payload) != nil || !isValidAttemptState(&decoded) {
 		return attemptState{}, newDamagedStateError(fieldName)
 	}
