@@ -2,6 +2,7 @@ package generation
 
 import (
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -23,11 +24,8 @@ const (
 // elapsedGenerations is the difference between the generation of next and that of the survivors' newest map.
 func skipLostAllocations(next *wire.ClusterMap, elapsedGenerations uint64) {
 	next.OracleFloor += lostMetadataTimestampSkip + elapsedGenerations%generationPeriod*timestampsPerGeneration
-	if next.ReplicationFactor == 1 { // No node can have joined.
-		return
-	}
-	for range min(skippedNodeIDCount, keyspace.MaxNodeID-len(next.Nodes)) {
-		next.Nodes = append(next.Nodes, &wire.Node{Id: uint32(len(next.Nodes) + 1), State: wire.NodeState_REMOVED})
+	if next.ReplicationFactor != 1 { // Otherwise no node can have joined.
+		placement.SkipNodeIDs(next, len(next.Nodes)+skippedNodeIDCount)
 	}
 }
 

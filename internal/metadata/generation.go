@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -17,8 +18,10 @@ func (l *leader) beginGeneration() {
 	if nodeMap.GetGeneration() <= l.latestMap.Generation {
 		return
 	}
+	loggedNodeCount := len(l.latestMap.Nodes) // The log may have registrations that no survivor had applied.
 	l.setLatestMap(nodeMap)
 	l.editMap(func(next *wire.ClusterMap) {
+		placement.SkipNodeIDs(next, loggedNodeCount)
 		next.OracleFloor = max(next.OracleFloor, l.state.OracleLimit+keyspace.RecoveryTimestampSkip)
 	})
 	l.config.Logger.Warn("continuing after a recovery", "generation", nodeMap.Generation, "map_version", l.latestMap.Version, "oracle_floor", l.latestMap.OracleFloor)

@@ -65,8 +65,11 @@ func (n *Node) dropRetiredID() bool {
 	return true
 }
 
+// ErrIdentityErased reports a node without data that the cluster no longer knows. Its next start registers it.
+var ErrIdentityErased = errors.New("start the node again to get a new ID")
+
 func (n *Node) eraseIdentity() {
-	failure := fmt.Errorf("node ID %d came from an outdated cluster map, and has been removed; start the node again to get a new ID", n.identity.record.NodeId)
+	failure := fmt.Errorf("node ID %d came from an outdated cluster map, and has been removed; %w", n.identity.record.NodeId, ErrIdentityErased)
 	n.identity.record = new(wire.NodeIdentity) // Without its promises.
 	n.saveIdentity(wire.InitPhase_PHASE_EMPTY, 0, nil, func() { n.config.OnFailure(failure) })
 }

@@ -133,6 +133,13 @@ func SetReplicationFactor(clusterMap *wire.ClusterMap) {
 	}
 }
 
+// SkipNodeIDs appends removed nodes without an address to clusterMap, until no ID up to lastID can be assigned.
+func SkipNodeIDs(clusterMap *wire.ClusterMap, lastID int) {
+	for nodeID := len(clusterMap.Nodes) + 1; nodeID <= min(lastID, keyspace.MaxNodeID); nodeID++ {
+		clusterMap.Nodes = append(clusterMap.Nodes, &wire.Node{Id: uint32(nodeID), State: wire.NodeState_REMOVED})
+	}
+}
+
 // CheckMap returns an error unless clusterMap is well formed, as the other functions assume.
 func CheckMap(clusterMap *wire.ClusterMap) error {
 	if clusterMap.GetClusterId() == "" || len(clusterMap.Groups) < 2 {

@@ -167,8 +167,14 @@ func (s *simulation) createCluster() error {
 	return nil
 }
 
-// handleFailure implements node.Config.OnFailure. It restarts a retired node on an empty disk, as its operator would.
+// handleFailure implements node.Config.OnFailure. It restarts a retired node on an empty disk, as its operator would,
+// and one whose registration a recovery has dropped on its own disk.
 func (m *machine) handleFailure(err error) {
+	if errors.Is(err, node.ErrIdentityErased) && m.sim.coverage["log: starting a new generation"] > 0 {
+		m.killProcess()
+		m.start()
+		return
+	}
 	if !m.mayBeRetired || !errors.Is(err, node.ErrRetired) {
 		panic(err)
 	}
