@@ -136,11 +136,11 @@ func (a *arena) allocateSlot() slotID {
 // allocate creates a clean item in queue and points slot to it.
 func (a *arena) allocate(queue *segmentQueue, slot slotID, key []byte, state keyState) *item {
 	size := getItemSize(key, state.value)
-	target := queue.open
-	if size > a.segmentSize/4 {
+	target, segmentSize := queue.open, chooseAllocationSize(queue.usedBytes, a.segmentSize)
+	if size > segmentSize/4 {
 		target = a.addSegment(queue, size)
 	} else if target == nil || size > cap(target.data)-len(target.data) {
-		target = a.addSegment(queue, a.segmentSize)
+		target = a.addSegment(queue, segmentSize)
 		queue.open = target
 	}
 	offset := len(target.data)

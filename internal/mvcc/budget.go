@@ -11,6 +11,8 @@ import (
 const (
 	minBlockSize = 256
 	maxBlockSize = 32 << 10
+	// minAllocationSize is the size of the first segment or chunk of a structure, unless blocks are smaller.
+	minAllocationSize = 1 << 10
 	// minBlocksPerBudget keeps the allocation granularity small relative to a small limit.
 	minBlocksPerBudget = 1024
 
@@ -47,6 +49,12 @@ func NewBudget(limit int64) *Budget {
 		limit: limit, blockSize: alignItemSize(int(blockSize)), segmentSize: alignItemSize(int(segmentSize)), segmentLimit: maxSegmentCount / 2,
 		GetDiskSpace: func() *wire.DiskSpace { return nil },
 	}
+}
+
+// chooseAllocationSize returns the size, at most maxSize, of the next segment or chunk of a structure that has usedBytes.
+// It grows with the structure, so that the unused space of thousands of small stores fits into the budget.
+func chooseAllocationSize(usedBytes, maxSize int) int {
+	return min(alignItemSize(max(usedBytes/2, minAllocationSize)), maxSize)
 }
 
 // Usage returns the estimated number of bytes that the open stores hold.

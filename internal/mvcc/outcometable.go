@@ -120,7 +120,7 @@ func (t *outcomeTable) prepareBlock(startTS Timestamp) *outcomeBlock {
 		if index > 0 && t.blocks[index-1].checkpointNumber == 0 && len(t.blocks[index-1].startTSs) < t.blockLength {
 			return t.blocks[index-1]
 		}
-		t.blocks = append(t.blocks, newOutcomeBlock(t.blockLength))
+		t.blocks = append(t.blocks, newOutcomeBlock(chooseAllocationSize(t.blockBytes, t.blockLength*blockBytesPerOutcome)/blockBytesPerOutcome))
 		t.accountBlock(t.blocks[index], 1)
 		return t.blocks[index]
 	}

@@ -79,11 +79,11 @@ func (u *undoLog) append(record *undoRecord, expiresAt Timestamp) undoAddress {
 func (u *undoLog) reserve(size int) *undoChunk {
 	if len(u.resident) > 0 {
 		last := &u.resident[len(u.resident)-1]
-		if last.number >= u.sealedBelow && len(last.data)+size <= u.chunkSize {
+		if last.number >= u.sealedBelow && len(last.data)+size <= min(cap(last.data), u.chunkSize) {
 			return last
 		}
 	}
-	size = max(size, u.chunkSize)
+	size = max(size, chooseAllocationSize(u.residentBytes, u.chunkSize))
 	u.resident = append(u.resident, undoChunk{number: u.nextNumber, data: make([]byte, 0, size)})
 	u.nextNumber++
 	u.residentBytes += size
