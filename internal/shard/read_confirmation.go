@@ -15,7 +15,9 @@ const readPollInterval = time.Millisecond
 
 // waitForConfirmation parks r without a timeout, because a leader that gets no confirmation steps down.
 func (l *leader) waitForConfirmation(r request) {
-	if waiters := &l.waiters[awaitsConfirmation]; l.reserveWaiter(&r, otherLargeWaiters) {
+	if waiters := &l.waiters[awaitsConfirmation]; len(*waiters)+len(l.waiters[awaitsReadCapacity]) >= maxWaiterCount {
+		l.refuseAsOverloaded(r, "reads that wait for a quorum")
+	} else if l.chargeWaiter(&r, unconfirmedReads, otherLargeWaiters) {
 		l.insertWaiter(waiters, len(*waiters), r)
 		l.config.Replica.ConfirmLeadership(l.confirmOldestRead)
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,5 +28,25 @@ func TestConfirmedReadsWaitForAFullConnection(t *testing.T) {
 		require.Equal(t, responder.capacity, responder.responseCount)
 	}
 	require.Zero(t, h.leader.leader.waiterCount)
-	require.Zero(t, h.leader.config.Budgets.waiters.usages[smallWaiters].Load())
+	require.Zero(t, h.leader.config.Budgets.waiters.usages[unconfirmedReads].Load())
+}
+
+func TestLockWaitersLeaveRoomForReadsOfOtherKeys(t *testing.T) {
+	for name, limit := range map[string]int64{"memory limit": testMemoryLimit, "count limit": 1 << 30} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarnessWithBudgets(t, NewBudgets(limit), nil)
+			require.Contains(t, h.sendPut(holderStartTS, 1)[0], "prepared")
+			sendRead := func(suffix int) []string {
+				read := &wire.ReadRequest{Ts: 20, Keys: [][]byte{fmt.Append(nil, localTag, suffix)}}
+				return h.exchangeRequest("read", &wire.Request{Body: &wire.Request_Read{Read: read}})
+			}
+			for waiterCount := 0; len(sendRead(holderStartTS)) == 0; waiterCount++ {
+				require.LessOrEqual(t, waiterCount, maxWaiterCount)
+			}
+			require.Contains(t, h.output[0], "OVERLOADED")
+			responses := sendRead(holderStartTS + 1)
+			require.Len(t, responses, 1)
+			require.NotContains(t, responses[0], "OVERLOADED")
+		})
+	}
 }

@@ -25,7 +25,8 @@ const (
 type waiterClass uint8
 
 const (
-	smallWaiters waiterClass = iota // All whose bodies are not dropped above a limit.
+	smallWaiters     waiterClass = iota // Those whose bodies are not dropped above a limit.
+	unconfirmedReads                    // Those of them that wait for a confirmation. Every read does, so no lock may take their room.
 	largeLockWaiters
 	otherLargeWaiters
 	waiterClassCount
@@ -75,6 +76,11 @@ func (l *leader) reserveWaiter(r *request, largeClass waiterClass) bool {
 		l.refuseAsOverloaded(*r, "waiting requests")
 		return false
 	}
+	return l.chargeWaiter(r, smallWaiters, largeClass)
+}
+
+// chargeWaiter is reserveWaiter without the limit on the number of waiters, and with smallClass for a small or dropped request.
+func (l *leader) chargeWaiter(r *request, smallClass, largeClass waiterClass) bool {
 	l.scheduleSweep()
 	size := measureRequest(r.Request)
 	if a, isAdmitted := r.Responder.(*admission); isAdmitted && largeClass == largeLockWaiters {
@@ -89,7 +95,7 @@ func (l *leader) reserveWaiter(r *request, largeClass waiterClass) bool {
 		r.dropBody(largeClass)
 		size = waiterOverhead
 	}
-	if l.tryChargeWaiter(r, smallWaiters, size) {
+	if l.tryChargeWaiter(r, smallClass, size) {
 		return true
 	}
 	l.refuseAsOverloaded(*r, "waiting requests for its node's memory limit")
@@ -102,12 +108,12 @@ func (l *leader) tryChargeWaiter(r *request, class waiterClass, size int) bool {
 		return true
 	}
 	limit, usage := budget.limits[class], budget.usages[class].Load()
-	if class != smallWaiters {
+	if class >= largeLockWaiters {
 		limit = heaplimit.ScaleLimit(limit)
 	}
 	hasRoom := usage+int64(size) <= limit
 	switch class {
-	case smallWaiters: // The waiters of other shards must not cause the refusal of all of this one's.
+	case smallWaiters, unconfirmedReads: // The waiters of other shards must not cause the refusal of all of this one's.
 		hasRoom = hasRoom || account.usages[class]+int64(size) <= limit/int64(l.config.ShardCount)
 	case otherLargeWaiters: // A read of the disk needs its body, whatever its size, until its last step.
 		hasRoom = usage < limit || r.charge.class == class
