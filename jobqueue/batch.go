@@ -38,6 +38,7 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 		return q.readIndexedJobs(ctx, txn, entries, now)
 	}
 	var batch []indexedJob
+	batchIDs := make(map[ID]bool, len(entries))
 	payloadSize, overheadSize := 0, 0
 	for len(entries) > 0 {
 		count := q.countFittingEntries(tenant, entries, maxBatchPayloadSize-payloadSize)
@@ -48,6 +49,14 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 		entries = entries[count:]
 		q.recordPayloadSizes(tenant, jobs)
 		for _, indexed := range jobs {
+			// After a recovery with data loss, two entries can match one record. The operation on the first makes the second stale.
+			if batchIDs[indexed.entry.JobID] {
+				if err := q.moveEntry(ctx, txn, indexed.entry, Entry{}, 0); err != nil {
+					return nil, err
+				}
+				continue
+			}
+			batchIDs[indexed.entry.JobID] = true
 			payloadSize, overheadSize = payloadSize+len(indexed.job.Payload), overheadSize+q.getClaimOverhead(indexed.job)
 			// CompleteIf and RetryIf count each record twice: as the new and as the expected value. One job always fits.
 			if 2*(payloadSize+overheadSize) > primakv.MaxTxnSize {

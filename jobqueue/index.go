@@ -151,6 +151,15 @@ func (q *Queue) locateSharedEntry(entry Entry) layout.StoredEntry {
 // moveEntry replaces the index entry of a job and adjusts its tenant's counters. from is zero for a
 // new job, and to is zero for a deleted one. payloadSize matters only if to is Ready.
 func (q *Queue) moveEntry(ctx context.Context, txn Txn, from layout.StoredEntry, to Entry, payloadSize int) error {
+	var sequence time.Time
+	if to.State == Ready {
+		sequence = readIncreasingClock()
+	}
+	return q.moveEntryWithSequence(ctx, txn, from, to, payloadSize, sequence)
+}
+
+// moveEntryWithSequence is moveEntry with the sequence that orders to among Ready entries of equal time.
+func (q *Queue) moveEntryWithSequence(ctx context.Context, txn Txn, from layout.StoredEntry, to Entry, payloadSize int, sequence time.Time) error {
 	partition, err := q.preparePartition(ctx, txn, Entry(from.Entry), to)
 	buffers := acquireBuffers()
 	defer buffers.release()
@@ -161,15 +170,15 @@ func (q *Queue) moveEntry(ctx context.Context, txn Txn, from layout.StoredEntry,
 		err = cmp.Or(txn.Delete(from.Key), addToCounter(from.Entry, -1))
 	}
 	if next := layout.Entry(to); to.State != 0 && err == nil {
-		err = cmp.Or(txn.Put(q.appendEntryKey(buffers.key, next, partition), layout.AppendEntryValue(buffers.value, next, payloadSize)), addToCounter(next, 1))
+		err = cmp.Or(txn.Put(q.appendEntryKey(buffers.key, next, partition, sequence), layout.AppendEntryValue(buffers.value, next, payloadSize)), addToCounter(next, 1))
 	}
 	return checkWrites(ctx, txn, err)
 }
 
-// appendEntryKey appends a new key for each call with a Ready entry.
-func (q *Queue) appendEntryKey(buffer []byte, entry layout.Entry, readyPartition int) []byte {
+// appendEntryKey uses readyPartition and sequence only for a Ready entry.
+func (q *Queue) appendEntryKey(buffer []byte, entry layout.Entry, readyPartition int, sequence time.Time) []byte {
 	if entry.State == Ready {
-		return q.keys.AppendReadyEntry(buffer, entry, readyPartition, readIncreasingClock())
+		return q.keys.AppendReadyEntry(buffer, entry, readyPartition, sequence)
 	}
 	return q.keys.AppendSharedEntry(buffer, entry)
 }

@@ -193,7 +193,7 @@ func (q *Queue) iterateNeededKeys(txn Txn, entries ...layout.StoredEntry) iter.S
 			keys := [][]byte{q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendCounter(nil, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition})}
 			if nextState, hasLease := map[State]State{Ready: Running, Running: Ready}[entry.State]; hasLease {
 				next := layout.Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}
-				keys = append(keys, q.keys.AppendLease(nil, entry.JobID[:]), q.appendEntryKey(nil, next, partition))
+				keys = append(keys, q.keys.AppendLease(nil, entry.JobID[:]), q.appendEntryKey(nil, next, partition, next.Time))
 			}
 			if entry.State == Running || entry.State == Dead {
 				keys = append(keys, q.keys.AppendRevocations(nil, entry.JobID))

@@ -44,12 +44,16 @@ func (q *Queue) repairQueue(ctx context.Context, client *primakv.Client) error {
 				return err
 			}
 		}
-		if err := processConcurrently(ctx, slices.Collect(maps.Keys(audit.suspects)), func(ctx context.Context, id ID) error {
-			return client.Update(ctx, func(txn *primakv.Txn) error { return q.repairJob(ctx, txn, id, audit.suspects[id]) })
-		}); err != nil {
+		if err := q.repairSuspects(ctx, client, audit.suspects); err != nil {
 			return err
 		}
 	}
+}
+
+func (q *Queue) repairSuspects(ctx context.Context, client *primakv.Client, suspects map[ID]*suspectJob) error {
+	return processConcurrently(ctx, slices.Collect(maps.Keys(suspects)), func(ctx context.Context, id ID) error {
+		return client.Update(ctx, func(txn *primakv.Txn) error { return q.repairJob(ctx, txn, id, suspects[id]) })
+	})
 }
 
 // repairTenant fails with primakv.ErrConditionFailed if another run has corrected the counters since audit. The correction
@@ -93,7 +97,8 @@ func (q *Queue) repairJob(ctx context.Context, txn Txn, id ID, suspect *suspectJ
 	if isUnreadable := recordErr != nil && values[0] != nil; isUnreadable {
 		return nil
 	}
-	// Only a scan finds a Ready entry. A job that has not been claimed since the audit has none besides those of suspect.
+	// Only a scan finds a Ready entry. A job that has not been claimed since the audit has none besides those of
+	// suspect, and one of addMissingEntry.
 	areEntriesKnown := suspect.record.State == Ready && job.countClaims() == suspect.record.countClaims() && job.ReadyAt.Equal(suspect.record.ReadyAt)
 	lease, leaseErr := decodeLease(id, values[1])
 	implied := job.Entry()
@@ -124,12 +129,17 @@ func (q *Queue) repairJob(ctx context.Context, txn Txn, id ID, suspect *suspectJ
 	if hasEntry || implied.State == 0 || implied.State == Ready && !areEntriesKnown {
 		return nil
 	}
-	if implied.State != Ready {
-		if values, err := txn.BatchGet(ctx, [][]byte{q.locateSharedEntry(implied).Key}); err != nil || values[0] != nil {
-			return err
-		}
+	return q.addMissingEntry(ctx, txn, implied, len(job.Payload))
+}
+
+// addMissingEntry adds entry unless a concurrent run has. Even the key of a Ready entry is a function of the record, with the
+// time as its sequence. Only runs that differ in Config.Partitions can each add one, in different partitions, which no batch combines.
+func (q *Queue) addMissingEntry(ctx context.Context, txn Txn, entry Entry, payloadSize int) error {
+	key := q.appendEntryKey(nil, layout.Entry(entry), layout.SelectPartition(entry.JobID, q.PartitionCount(entry.Tenant)), entry.Time)
+	if values, err := txn.BatchGet(ctx, [][]byte{key}); err != nil || values[0] != nil {
+		return err
 	}
-	return q.moveEntry(ctx, txn, layout.StoredEntry{}, implied, len(job.Payload))
+	return q.moveEntryWithSequence(ctx, txn, layout.StoredEntry{}, entry, payloadSize, entry.Time)
 }
 
 func (e Entry) isEqual(other Entry) bool {
