@@ -136,7 +136,7 @@ func (a *arena) allocateSlot() slotID {
 // allocate creates a clean item in queue and points slot to it.
 func (a *arena) allocate(queue *segmentQueue, slot slotID, key []byte, state keyState) *item {
 	size := getItemSize(key, state.value)
-	target, segmentSize := queue.open, chooseAllocationSize(queue.usedBytes, a.segmentSize)
+	target, segmentSize := queue.open, chooseAllocationSize(queue.bytes, a.segmentSize)
 	if size > segmentSize/4 {
 		target = a.addSegment(queue, size)
 	} else if target == nil || size > cap(target.data)-len(target.data) {

@@ -51,10 +51,11 @@ func NewBudget(limit int64) *Budget {
 	}
 }
 
-// chooseAllocationSize returns the size, at most maxSize, of the next segment or chunk of a structure that has usedBytes.
+// chooseAllocationSize returns the size, at most maxSize, of the next segment or chunk of a structure that has allocatedBytes.
 // It grows with the structure, so that the unused space of thousands of small stores fits into the budget.
-func chooseAllocationSize(usedBytes, maxSize int) int {
-	return min(alignItemSize(max(usedBytes/2, minAllocationSize)), maxSize)
+// allocatedBytes must include garbage: then only a few allocations are below maxSize, and NewBudget's bound on their number holds.
+func chooseAllocationSize(allocatedBytes, maxSize int) int {
+	return min(alignItemSize(max(allocatedBytes/2, minAllocationSize)), maxSize)
 }
 
 // Usage returns the estimated number of bytes that the open stores hold.

@@ -22,3 +22,13 @@ func TestManyStoresWithLittleDataStayWithinTheirBudget(t *testing.T) {
 	}
 	require.Less(t, budget.Usage(), int64(limit))
 }
+
+func TestGarbageOfAFewKeysFillsWholeSegments(t *testing.T) {
+	store, _ := openStore(1 << 30)
+	keys := [][]byte{formatKey(0), make([]byte, 240)}
+	store.Delete(keys[0], 1) // The safe point retains it, and so the oldest segment.
+	for ts := range Timestamp(20_000) {
+		store.Delete(keys[1], ts+2)
+	}
+	require.Less(t, store.cache.getSegmentCount(), 32+store.cache.getTotalBytes()/store.budget.segmentSize)
+}
