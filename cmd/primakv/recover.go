@@ -28,8 +28,8 @@ retired for good, and must be stopped. The cluster serves no transaction while t
 
 Unless the surviving disks provably have all acknowledged writes, it names the shards, changes
 nothing and exits with code 2. A node that has restarted or paused cannot prove that its disk is
-current. Name it in --confirm-current only if it was neither restored from a copy or a snapshot, nor
-named in --lost before.
+current. Name it in --confirm-current only if it was not restored from a copy or a snapshot, not
+named in --lost before, and has been ready since it last started on an empty store.
 
 With --accept-data-loss it continues without a proof, lists each partly applied transaction, and
 leaves a report in "primakv status" until "primakv recover --acknowledge".
@@ -44,7 +44,7 @@ If the command fails or is interrupted, run it again.`,
 	flags := addRequestFlags(command, 10*time.Minute)
 	var config generation.Config
 	command.Flags().Var(&addressList{target: &config.LostNodes}, "lost", "comma-separated IDs or advertised addresses of the `nodes` to retire")
-	command.Flags().Var(&addressList{target: &config.CurrentNodes}, "confirm-current", "confirm that these `nodes` were not restored from a copy or a snapshot, and not retired")
+	command.Flags().Var(&addressList{target: &config.CurrentNodes}, "confirm-current", "confirm that these `nodes` were not restored from a copy or a snapshot, retired or half rebuilt")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "continue even if acknowledged writes may be lost")
 	command.Flags().BoolVar(&config.ClosesLossyShards, "close-lossy-shards", false, "continue, but keep the shards closed that may have lost writes")
 	command.Flags().BoolVar(&config.IsDryRun, "dry-run", false, "check the plan, and change nothing")

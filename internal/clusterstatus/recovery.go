@@ -13,7 +13,7 @@ import (
 const unfinishedRecoveryAction = "wait for `primakv recover` to finish, or run it again"
 
 // ConfirmationCondition is what an operator asserts of the nodes in `primakv recover --confirm-current`.
-const ConfirmationCondition = "none of them was restored from a copy or a snapshot, or named in an earlier --lost"
+const ConfirmationCondition = "none of them was restored from a copy or a snapshot, named in an earlier --lost, or rebuilt from an empty store without becoming ready"
 
 // IsServing reports whether group has a leader that a recovery does not keep closed.
 func IsServing(group *wire.GroupStatus) bool {

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // interruptRebuild returns a cluster in which only the stopped node 1 has the last 20 of 65 acknowledged values. The wiped node 2 has
@@ -57,6 +59,18 @@ func TestRecoveryCountsNoRebuildingReplica(t *testing.T) {
 	require.False(t, c.recoverRunningNodes())
 	c.discardValuesAfter(45)
 	c.write(0, 1)
+}
+
+func TestRestartAtVersion4KeepsTheEvidenceOfARebuild(t *testing.T) {
+	c := interruptRebuild(t, clusterversion.Base)
+	c.crash(2)
+	c.start(2)
+	var violation error
+	if c.recoverRunningNodes() {
+		violation = errors.New("the recovery counts the half-rebuilt replica, which the operator has confirmed")
+	}
+	c.discardValuesAfter(45)
+	knownbug.Expect(t, violation)
 }
 
 func TestRebuildingReplicaVotesForTheIntactOne(t *testing.T) {
