@@ -10,3 +10,5 @@ B could wait for A's worker, which may have crashed. C could show 3, with `MaxAt
 `Lease.Attempt` is distinct for each claim. The manual and the field's comment now say which to use.
 
 **Test.** `TestDeliveriesHaveDistinctAttemptNumbers` is an expected failure.
+
+**An independent reading** by a tester (a model) agrees that `Attempt` cannot always equal the deliveries. Distinct values are possible, at the price that this entry rejects.

@@ -28,3 +28,11 @@ no write survives a slow node. Evidence from outside the three nodes does separa
 but it may never send another request.
 
 **Tests.** `TestFollowerThatHasLostAFractionOfASecondElectsNoLaggingLeader` failed before. `TestFollowerWhoseRestoreNoClockShowsElectsNoLaggingLeader` is an expected failure.
+
+## An independent reading
+
+An independent tester (a model) accepted the proof's steps, but not its conclusion. It assumes that a write is acknowledged at once by any majority. Two things are left to try, both only reasoned:
+
+- Acknowledge a write once all current voters have it. After a demotion, wait 2 s and confirm again before acknowledging with two. A harmful restore then loses enough time to be
+  detected, or knows of the demotion. Every write would wait for the slowest voter.
+- If the lagging node has heard the restored one after its snapshot, sequence numbers could reveal the restore.

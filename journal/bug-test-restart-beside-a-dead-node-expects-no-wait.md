@@ -17,3 +17,6 @@ The history then checks that nothing is lost after its return. `restartAfterDemo
 With the slow tests, each history now applies every fault of its list.
 
 A sleep of 12 s before the restart also passes, but never runs the early restart, and asserts nothing about it.
+
+**Review.** An independent tester (a model) found that the first version also accepted the advice after a completed demotion, where it appears briefly. The shards must now commit in that case.
+The fault cannot tell a commit before the demotion from a late report of it. `TestOldDiskIsNotTrusted` and the reverted disks of the same history guard that rule.

@@ -18,8 +18,8 @@ import (
 // commitProbeTimeout bounds one attempt to commit on every shard.
 const commitProbeTimeout = 2 * time.Second
 
-// restartBeforeDemotion restarts a node at most maxOutage after another's death. A group of both must then accept no
-// write unless it has demoted the dead node, and the status must advise starting that node.
+// restartBeforeDemotion restarts a node at most maxOutage after another's death. If the groups of both have demoted
+// the dead node, every shard must commit. Otherwise the commit must fail, and the status must advise starting that node.
 func (f *faultInjector) restartBeforeDemotion() {
 	nodes, client := f.chooseNodes(2), f.openClient()
 	dead, restarted := nodes[0], nodes[1]
@@ -31,11 +31,13 @@ func (f *faultInjector) restartBeforeDemotion() {
 		defer cancel()
 		commitErr := deleteUnusedKeys(ctx, client)
 		status, err := f.getMembershipStatus()
-		switch {
+		switch demotionErr := status.checkDemoted(dead, restarted); {
 		case err != nil:
 			return err
-		case commitErr == nil:
-			return status.checkDemoted(dead, restarted)
+		case demotionErr == nil:
+			return commitErr
+		case commitErr == nil: // The reports may be older than the commit.
+			return demotionErr
 		case slices.ContainsFunc(status.Problems, func(problem statusProblem) bool {
 			return strings.Contains(problem.Description, "no leader") && strings.HasPrefix(problem.Action, "start "+dead.address+";")
 		}):
