@@ -341,11 +341,12 @@ func (c *testCluster) waitUntilConverged() {
 }
 
 func (c *testCluster) isConverged(group keyspace.GroupID) bool {
+	preferredID := c.clusterMap.Groups[group].NodeIds[0]
+	return c.findLeader(group) == preferredID && c.areReplicasConverged(group, c.getReplica(preferredID, group))
+}
+
+func (c *testCluster) areReplicasConverged(group keyspace.GroupID, leader *replica) bool {
 	desired := c.clusterMap.Groups[group].NodeIds
-	if c.findLeader(group) != desired[0] {
-		return false
-	}
-	leader := c.getReplica(desired[0], group)
 	for _, node := range c.nodes {
 		r := c.getReplica(node.id, group)
 		if (r != nil) != slices.Contains(desired, node.id) {

@@ -152,7 +152,7 @@ func TestRecoveryOfCurrentDisksLosesNothingUnderRandomFaults(t *testing.T) {
 					c.start(node.id)
 				}
 			}
-			c.waitUntilConverged()
+			c.waitUntilConvergedAfterCooldowns()
 		})
 	}
 }

@@ -77,7 +77,7 @@ func (s *simulation) loseMachine(target *machine) func() {
 	return nil
 }
 
-// replaceStrandedOperator starts another operator unless it knows a machine that is not lost.
+// replaceStrandedOperator starts another operator unless it knows an initialized machine that is not lost.
 func (s *simulation) replaceStrandedOperator() {
 	if !s.operator.knowsRunningMachine() {
 		s.coverage["operator knew only lost machines"]++
@@ -85,11 +85,13 @@ func (s *simulation) replaceStrandedOperator() {
 	}
 }
 
-// knowsRunningMachine reports whether a seed of c, or a node of its map, is not lost.
+// knowsRunningMachine reports whether a seed of c, or a node of its map, is initialized and not lost. An empty
+// node has no map to return, and never joins once the members in its join list are lost.
 func (c *client) knowsRunningMachine() bool {
 	return slices.ContainsFunc(c.sim.machines, func(m *machine) bool {
 		clusterMap := c.router.ClusterMap()
-		return !m.isLost && (slices.Contains(c.seeds, m.address) || clusterMap != nil && placement.FindAddress(clusterMap, m.address) != nil)
+		isKnown := slices.Contains(c.seeds, m.address) || clusterMap != nil && placement.FindAddress(clusterMap, m.address) != nil
+		return isKnown && !m.isLost && m.node.ClusterMap() != nil
 	})
 }
 

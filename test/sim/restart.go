@@ -97,10 +97,10 @@ func (s *simulation) checkRestart() error {
 	return nil
 }
 
-// commitOnAllShards is commitFinalTxn, and then only its writes if its reads have outlasted the snapshot. That happens on
+// commitOnAllShards commits the final transaction, and then only its writes if its reads have outlasted the snapshot. That happens on
 // a healthy cluster with the shortest versionRetention, and checkRetention refuses an earlier ErrTxnTooOld.
 func (s *simulation) commitOnAllShards() error {
-	if err := s.commitFinalTxn(); !errors.Is(err, coordinator.ErrTxnTooOld) {
+	if err := s.commitScansAndAdds(allPrefixes...); !errors.Is(err, coordinator.ErrTxnTooOld) {
 		return err
 	}
 	adds, _ := newCounterAdds()
