@@ -88,7 +88,8 @@ func (l *leader) getInferredPriority(prewrite *wire.PrewriteRequest) keyspace.Ti
 	if len(l.queue.ListInferences()) == 0 || prewrite.Priority != 0 || prewrite.FailFast {
 		return 0
 	}
-	return l.queue.AdmitPrewrite(prewrite, l.queue.ages.EstimateAge(prewrite.StartTs, l.config.Loop.Now()))
+	now := l.config.Loop.Now()
+	return l.queue.AdmitPrewrite(prewrite, l.queue.ages.EstimateAge(prewrite.StartTs, now), now)
 }
 
 // releaseInferredEntry removes the entry, if any, that the committed transaction startTS has used, on all of its shards.

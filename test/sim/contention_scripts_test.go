@@ -76,7 +76,7 @@ func (s *simulation) runScriptLine(line scriptLine, contenders map[string]*conte
 	case "wait":
 		return c.waitForCount(&c.attemptCount, getArgument[int](line, "attempts"), time.Hour)
 	case "wait-for-pause":
-		for deadline := s.scheduler.Now() + 10*time.Minute; c.measureLongestPause(getDuration("of")) < getDuration("of"); {
+		for deadline := s.scheduler.Now() + 10*time.Minute; c.waitForCount(&c.commitCount, c.commitCount+1, getDuration("of")) == nil; {
 			if s.scheduler.Now() > deadline {
 				return errors.New("no pause")
 			}

@@ -16,6 +16,9 @@ const (
 	maxInferredCount = 64
 	// lockWaitAllowance is the time that an attempt may save because its reads no longer wait for locks.
 	lockWaitAllowance = 25 * time.Millisecond
+	// maxHeadStart is the time by which the attempt of a loop without a delay may precede its entry. One that began
+	// earlier is another loop's, or else gets the extension.
+	maxHeadStart = 10 * time.Millisecond
 	// maxExcludedCount bounds Inference.excluded.
 	maxExcludedCount = 4096
 )
@@ -24,7 +27,8 @@ const (
 type Inference struct {
 	Request *wire.AcquireSpansRequest
 	// MinAge is the age from which the entry admits a prewrite.
-	MinAge time.Duration
+	MinAge  time.Duration
+	addedAt time.Duration // That of the first entry, if this one extends it.
 	// excluded has the transactions that were too young. One that waits for the entry would otherwise reach MinAge.
 	excluded   map[keyspace.Timestamp]bool
 	admittedTS keyspace.Timestamp // The latest transaction that the entry has admitted, or 0.
@@ -43,9 +47,9 @@ func (q *Queue[W]) SetMinAge(priority keyspace.Timestamp, prewriteAge time.Durat
 func (q *Queue[W]) ListInferences() []*Inference { return q.inferences }
 
 func (q *Queue[W]) addInference(entry *Entry[W], acquire *wire.AcquireSpansRequest, replaced *Entry[W]) {
-	entry.inference = &Inference{Request: acquire, excluded: map[keyspace.Timestamp]bool{}}
+	entry.inference = &Inference{Request: acquire, addedAt: entry.addedAt, excluded: map[keyspace.Timestamp]bool{}}
 	if replaced != nil && replaced.inference != nil {
-		entry.inference.excluded = replaced.inference.excluded
+		entry.inference.addedAt, entry.inference.excluded = replaced.inference.addedAt, replaced.inference.excluded
 	}
 	q.inferences = append(q.inferences, entry.inference)
 }
@@ -62,10 +66,11 @@ func (i *Inference) coversWrite(mutation *wire.Mutation) bool {
 }
 
 // AdmitPrewrite returns the priority of an inferred entry that may be meant for prewrite, whose transaction has age, or 0.
-func (q *Queue[W]) AdmitPrewrite(prewrite *wire.PrewriteRequest, age time.Duration) (priority keyspace.Timestamp) {
+func (q *Queue[W]) AdmitPrewrite(prewrite *wire.PrewriteRequest, age, now time.Duration) (priority keyspace.Timestamp) {
 	for _, i := range q.inferences {
 		switch {
 		case i.excluded[prewrite.StartTs] || !slices.ContainsFunc(prewrite.Mutations, i.coversWrite):
+		case i.admittedTS != prewrite.StartTs && age > now-i.addedAt+maxHeadStart:
 		case i.hasAge(age) || i.admittedTS == prewrite.StartTs:
 			if i.admittedTS = prewrite.StartTs; priority == 0 || i.Request.Priority < priority {
 				priority = i.Request.Priority

@@ -71,11 +71,12 @@ func TestInferredEntryAdmitsOnlyAnAttemptLikeTheFailedOne(t *testing.T) {
 	require.NoError(t, err)
 	q.SetMinAge(7, time.Second)
 	admitWrite := func(startTS uint64, key string, age time.Duration) uint64 {
-		return q.AdmitPrewrite(&wire.PrewriteRequest{StartTs: startTS, Mutations: []*wire.Mutation{{Key: []byte(key)}}}, age)
+		return q.AdmitPrewrite(&wire.PrewriteRequest{StartTs: startTS, Mutations: []*wire.Mutation{{Key: []byte(key)}}}, age, 1100*time.Millisecond)
 	}
 	require.Zero(t, admitWrite(10, "k", 500*time.Millisecond))
 	require.Zero(t, admitWrite(10, "k", time.Second), "it has only waited")
 	require.Zero(t, admitWrite(11, "k", 2*time.Second))
+	require.Zero(t, admitWrite(14, "k", 1200*time.Millisecond), "it began before the entry")
 	require.Zero(t, admitWrite(12, "r1", time.Second), "the loop only reads the range")
 	require.EqualValues(t, 7, admitWrite(13, "k", time.Second))
 	require.NotNil(t, q.FindAdmission(13))
