@@ -14,7 +14,7 @@ The ordinary wait queue does the holding. Only the choice of the loop and the re
 | --- | --- | --- |
 | Measure the attempt. | coordinator; for a gateway, the leader | The report of a conflict has the sender's clock. A leader estimates the age of a timestamp from when it first saw one as high. |
 | Find a loop. | leader | Conflicts on one key form a loop if they have similar durations and delays, and do not overlap. |
-| Decide. | leader | A loop gets an entry after 5 conflicts and 6 times the entry's duration, oldest first. The key then rests 6 times that duration, at most 2 minutes. |
+| Decide. | leader | A loop gets an entry after 5 conflicts and 6 times the entry's duration, oldest first. The key has no other for 6 times as long as that one lasts, at most 2 minutes. |
 | Hold. | the coordinator of the failed attempt | It acquires that attempt's keys and ranges shortly before the next one is due, with the priority of the loop's first. |
 | Recognize. | leader | The entry lends its priority to a prewrite without one that is about as old as the failed attempt was, and began after the entry. A commit releases it on all shards. |
 | Give up. | coordinator | It releases the entry within half a second once its client has no open attempt that began at the expected time. |
@@ -44,6 +44,7 @@ if it began at the expected time. 4a1791b chose the opposite, and starved the fi
   for 25 ms of that, and every third one admits a quarter of the age.
 - **Ignoring the current holder.** The entries of fast loops made a slow one with `WithRetryOf` fail, which then needed 5 attempts per commit. The holder's duration now counts as part of the entry's.
 - **Judging by age alone.** On one of four seeds, a loop of the same speed that had begun earlier used every entry.
+- **Charging each entry its full timeout.** The entries of a fast loop, used within 3 ms, then delayed those of a slower one beyond its test's limit on 1 of 16 seeds.
 - **Retracting the report of a loop with `WithRetryOf`.** Without a delay, the retraction overtook the report in the simulator, and the pauses raised the median from under 100 ms to 721.
 
 Rejected without a measurement: delaying the conflict's return until the entry is granted, which adds a round trip to every conflict, and inferring loops in the client, which

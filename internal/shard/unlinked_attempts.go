@@ -94,7 +94,11 @@ func (l *leader) getInferredPriority(prewrite *wire.PrewriteRequest) keyspace.Ti
 
 // releaseInferredEntry removes the entry, if any, that the committed transaction startTS has used, on all of its shards.
 func (l *leader) releaseInferredEntry(startTS keyspace.Timestamp) {
-	if acquire := l.queue.FindAdmission(startTS); acquire != nil {
+	if used := l.queue.FindAdmission(startTS); used != nil {
+		acquire := used.Request
+		for _, span := range acquire.Spans {
+			l.queue.loops.RecordUse(span.Key, used, l.config.Loop.Now())
+		}
 		release := &wire.ReleaseSpansRequest{Priority: acquire.Priority, Attempt: math.MaxUint32}
 		l.sendToOtherShards(acquire.Loop.Shards, &wire.Request{Body: &wire.Request_ReleaseSpans{ReleaseSpans: release}})
 		l.wakeSuccessors(l.queue.Remove(release.Priority, release.Attempt, l.config.Loop.Now()))

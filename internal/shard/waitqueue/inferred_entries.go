@@ -82,11 +82,11 @@ func (q *Queue[W]) AdmitPrewrite(prewrite *wire.PrewriteRequest, age, now time.D
 	return priority
 }
 
-// FindAdmission returns the request of an inferred entry that has admitted the transaction startTS, or nil.
-func (q *Queue[W]) FindAdmission(startTS keyspace.Timestamp) *wire.AcquireSpansRequest {
+// FindAdmission returns the state of an inferred entry that has admitted the transaction startTS, or nil.
+func (q *Queue[W]) FindAdmission(startTS keyspace.Timestamp) *Inference {
 	for _, i := range q.inferences {
 		if i.admittedTS == startTS {
-			return i.Request
+			return i
 		}
 	}
 	return nil

@@ -88,6 +88,13 @@ func (t *LoopTable) RecordConflict(key []byte, attempt FailedAttempt, holderDura
 	return inferred
 }
 
+// RecordUse shortens the time until the next entry of key, since a commit has ended its latest one early.
+func (t *LoopTable) RecordUse(key []byte, used *Inference, now time.Duration) {
+	if state := t.byKeyHash[xxh3.Hash(key)]; state != nil {
+		state.nextEntryAt = min(state.nextEntryAt, used.addedAt+starvationFactor*(now-used.addedAt))
+	}
+}
+
 // RemoveLoop ends the loop of key whose latest attempt is startTS, because its next attempt has an entry. It returns that
 // latest attempt, if there is one.
 func (t *LoopTable) RemoveLoop(key []byte, startTS keyspace.Timestamp) (latest FailedAttempt, exists bool) {
