@@ -12,7 +12,11 @@ import (
 	"github.com/primakv/primakv"
 )
 
-func TestSlowLoopWithRetryOfCommitsBesideUpdates(t *testing.T) {
+func TestSlowLoopWithRetryOfCommitsBesideUpdates(t *testing.T) { commitSlowLoop(t, true, 20) }
+
+func TestSlowLoopWithoutRetryOfCommitsBesideUpdates(t *testing.T) { commitSlowLoop(t, false, 100) }
+
+func commitSlowLoop(t *testing.T, usesRetryOf bool, maxAttemptCount int) {
 	f := newFixture(t)
 	keys := f.makeKeys(3)
 	rewrite := func(txn *primakv.Txn, keys [][]byte) error {
@@ -32,8 +36,12 @@ func TestSlowLoopWithRetryOfCommitsBesideUpdates(t *testing.T) {
 	}
 	var txn *primakv.Txn
 	for attemptCount, err := 0, primakv.ErrConflict; err != nil; attemptCount++ {
-		require.Less(t, attemptCount, 20, "the last error is %v", err)
-		txn = f.begin(primakv.WithRetryOf(txn))
+		require.Less(t, attemptCount, maxAttemptCount, "the last error is %v", err)
+		if usesRetryOf {
+			txn = f.begin(primakv.WithRetryOf(txn))
+		} else {
+			txn = f.begin()
+		}
 		require.NoError(t, rewrite(txn, keys))
 		time.Sleep(300 * time.Millisecond)
 		err = txn.Commit(f.ctx)

@@ -12,5 +12,5 @@ despite limits that had been raised to 1 and 2 minutes. Before the fix, all 12 c
 **Open.** A slow loop with irregular delays still starves, as it always has: `TestSlowLoopWithoutAPriorityAndWithIrregularDelaysCommits`.
 
 **Tests.** `bare_loops` has its limits of 20 s and 28.4 s again. `bare_slow_loops`, `bare_long_loops` and `bare_entries` in `test/sim/testdata/contention` restore the scenarios of
-`starvation_test.go` with their limits, and `TestScanWithoutRetryTokenCommitsBesideInserts` is back. Not restored are the lower bounds on the pauses of an unused turn, and
+`starvation_test.go` with their limits, and `TestScanWithoutRetryTokenCommitsBesideInserts` is back. `TestSlowLoopWithoutRetryOfCommitsBesideUpdates` uses the Go client. Not restored are the lower bounds on the pauses of an unused turn, and
 `TestTransactionOnAnotherKeyDoesNotRenewATurn`, which contradicts the case of an attempt that uses its key late.
