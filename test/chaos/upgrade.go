@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterversion"
@@ -26,9 +27,10 @@ func init() {
 
 type rollingUpgrade struct {
 	*run
-	hasCrashes     bool
-	nextExecutable string
-	oldClient      *child
+	hasCrashes       bool
+	nextExecutable   string
+	oldClient        *child
+	hasReleasedNodes atomic.Bool
 }
 
 // runUnderLoad upgrades, rolls back, upgrades and finalizes. Without crashes, no transaction may fail.
@@ -47,7 +49,8 @@ func (u *rollingUpgrade) runUnderLoad() (err error) {
 	defer u.oldClient.kill()
 	config.Seed = u.random.Uint64()
 	u.startWorkload(config)
-	jobs, err := u.startJobLoad()
+	u.hasReleasedNodes.Store(upgradeSource == releasedBuild)
+	jobs, err := u.startJobLoad(&u.hasReleasedNodes)
 	if err != nil {
 		return err
 	}
@@ -83,6 +86,10 @@ func (u *rollingUpgrade) runSteps() error {
 
 // replaceBinaries restarts one node at a time. With crashes, the other binary opens a killed directory, and is killed in turn.
 func (u *rollingUpgrade) replaceBinaries(executable string) error {
+	isReleased := upgradeSource == releasedBuild && executable == u.nodeExecutable
+	if isReleased {
+		u.hasReleasedNodes.Store(true)
+	}
 	for _, node := range u.random.Perm(u.NodeCount) {
 		u.cluster.SetExecutable(node, executable)
 		var err error
@@ -95,6 +102,7 @@ func (u *rollingUpgrade) replaceBinaries(executable string) error {
 			return err
 		}
 	}
+	u.hasReleasedNodes.Store(isReleased)
 	return nil
 }
 
