@@ -19,6 +19,9 @@ const (
 	maxBatchOverheadSize = 4 << 20
 )
 
+// maxUnsizedReadCount bounds a read of records whose entries do not tell their sizes to 32 MiB, however wrong the estimate is.
+const maxUnsizedReadCount = (32 << 20) / primakv.MaxValueSize
+
 func checkBatchSize(limit int) error {
 	if limit < 1 || limit > MaxBatchSize {
 		return fmt.Errorf("batch limit is %d, expected 1 to %d", limit, MaxBatchSize)
@@ -73,10 +76,14 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 
 // countFittingEntries counts entries through the first whose payload exceeds the rest of freeSize. An entry
 // without a size has a small payload, unless an earlier version wrote it, so it counts with the last mean of such entries.
+// A Finished or Dead entry never has a size, whatever its payload.
 func (q *Queue) countFittingEntries(tenant string, entries []layout.StoredEntry, freeSize int) int {
 	meanSize := primakv.MaxValueSize
 	if stored, exists := q.meanPayloadSizes.Load(tenant); exists {
 		meanSize = stored.(int)
+	}
+	if entries[0].State != Ready {
+		entries = entries[:min(len(entries), maxUnsizedReadCount)]
 	}
 	for index, entry := range entries {
 		if freeSize -= cmp.Or(entry.PayloadSize, meanSize); freeSize < 0 {

@@ -221,7 +221,7 @@ func (q *Queue) upgradeEntries(ctx context.Context, txn Txn, state State, keys [
 	}
 	// Each read expects the payloads of the previous one, and takes as many as a batch of claims would.
 	for largestSize := primakv.MaxValueSize; len(entries) > 0 && err == nil; {
-		readCount := min(len(entries), maxBatchPayloadSize/largestSize)
+		readCount := min(len(entries), maxBatchPayloadSize/largestSize, maxUnsizedReadCount)
 		var valid []indexedJob
 		valid, err = q.readIndexedJobs(ctx, txn, entries[:readCount], time.Now())
 		entries, largestSize = entries[readCount:], 1

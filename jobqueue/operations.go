@@ -219,7 +219,7 @@ func (q *Queue) DeleteOldest(ctx context.Context, txn Txn, state State, partitio
 	return deleted[0], nil
 }
 
-// DeleteOldestBatch is like DeleteOldest for 1 to limit jobs. Its size and round trips are those of ClaimBatch.
+// DeleteOldestBatch is like DeleteOldest for 1 to limit jobs. Its size is that of ClaimBatch, and it takes a round trip per 32 jobs.
 func (q *Queue) DeleteOldestBatch(ctx context.Context, txn Txn, state State, partition int, endedBy time.Time, limit int) ([]Entry, error) {
 	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
