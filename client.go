@@ -3,6 +3,7 @@ package primakv
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"iter"
 
 	"github.com/primakv/primakv/internal/client"
@@ -35,8 +36,14 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 // Close aborts the transactions that have not reached their commit point, waits up to 2 s for the
 // others to release their locks, and closes the connections. Later calls on c fail. A transaction
 // whose Prepare has returned stays prepared, for any other client to decide.
+//
+// First, Close ends the calls of jobqueue's WaitAndClaim, and waits up to 10 s for the release of the claims that they have
+// not returned. If that wait times out, Close still closes c, and returns ErrUnavailable: those claims may count as attempts.
 func (c *Client) Close() error {
-	c.unwrap().Close()
+	defer c.unwrap().Close()
+	if err := c.unwrap().WaitForCloseDelays(); err != nil {
+		return fmt.Errorf("release the claims that WaitAndClaim has not returned: %w", exportError(err))
+	}
 	return nil
 }
 

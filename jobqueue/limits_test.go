@@ -31,19 +31,6 @@ func TestDeliveriesHaveDistinctAttemptNumbers(t *testing.T) {
 	knownbug.Expect(t, violation)
 }
 
-// See bug-job-deleted-before-its-release.md.
-func TestClosedClientUsesNoAttempt(t *testing.T) {
-	f, unreturned := startRevokedClaim(t, primakvtest.StartCluster(t), Job{MaxAttempts: 1})
-	f.client = &failingClient{f.direct, primakv.ErrClosed}
-	f.startReleases(unreturned)
-	job, err := f.getJob()
-	require.NoError(t, err)
-	if job.State == Dead {
-		err = fmt.Errorf("no worker has received the job, and it is %v", job.State)
-	}
-	knownbug.Expect(t, err)
-}
-
 // See bug-claim-returns-an-expired-lease.md.
 func TestLeaseOfClaimOutlastsItsCommit(t *testing.T) {
 	f := enqueueSingleAttemptJobs(t, primakvtest.StartCluster(t), 1)

@@ -67,7 +67,7 @@ func (c *claimCall) commitRenewal(ctx context.Context, claimed []ClaimedJob) (re
 	return renewed, omitted
 }
 
-// startReleases commits releaseJob for each job, through any outage, unless the client is closed. Each
+// startReleases commits releaseJob for each job, through any outage, until a Close of the client times out. Each
 // job has its own transaction, so that it waits for no shard of another.
 func (c *claimCall) startReleases(claimed ...ClaimedJob) {
 	for _, job := range claimed {

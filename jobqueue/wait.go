@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	internalclient "github.com/primakv/primakv/internal/client"
 )
 
 // claimGracePeriod lets a claim, or its release, finish after its caller's context has ended.
@@ -27,22 +28,46 @@ const maxOverloadPause = 8 * repeatDelay
 // overloaded tries both again every few seconds.
 //
 // When ctx ends, a claim in progress gets one more second and may still succeed. A claim that commits but is not
-// returned, because it was slow or met an outage, is no attempt: it is undone in the background while client is open.
+// returned, because it was slow or met an outage, is no attempt: it is undone in the background, and the Close of client waits for that.
 func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant string, limit int) ([]ClaimedJob, error) {
 	if err := cmp.Or(q.checkTenant(tenant), checkBatchSize(limit), ctx.Err()); err != nil {
 		return nil, err
 	}
+	call := &claimCall{queue: q, client: client}
+	return call.claimUntilClose(ctx, client, tenant, limit)
+}
+
+// claimUntilClose delays the Close of client until c has returned or released each job that it has leased.
+func (c *claimCall) claimUntilClose(ctx context.Context, client *primakv.Client, tenant string, limit int) ([]ClaimedJob, error) {
+	closing, finishDelay, err := (*internalclient.Client)(client).DelayClose()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { go func() { c.releases.Wait(); finishDelay() }() }()
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(closing, cancel)()
+	claimed, err := c.repeatClaims(callCtx, client, tenant, limit)
+	if closing.Err() != nil { // The caller could not end these attempts.
+		c.startReleases(claimed...)
+		return nil, errors.Join(primakv.ErrClosed, ctx.Err())
+	}
+	return claimed, err
+}
+
+// repeatClaims returns with the first claim that has leased a job.
+func (c *claimCall) repeatClaims(ctx context.Context, client *primakv.Client, tenant string, limit int) ([]ClaimedJob, error) {
 	// graceCtx has no deadline, with which a loaded client would refuse the transactions.
 	graceCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(claimGracePeriod, cancel) })()
 
+	q := c.queue
 	q.startRefresh(client, tenant)
-	call := &claimCall{queue: q, client: client}
 	partition := rand.IntN(q.countKnownPartitions(client, tenant))
 	for pauseBound := repeatDelay; ; {
-		claimed, err := call.commitClaim(graceCtx, tenant, partition, limit)
-		if claimed = call.renewAgedLeases(graceCtx, claimed); len(claimed) > 0 {
+		claimed, err := c.commitClaim(graceCtx, tenant, partition, limit)
+		if claimed = c.renewAgedLeases(graceCtx, claimed); len(claimed) > 0 {
 			return claimed, nil
 		}
 		if err != nil {
@@ -60,8 +85,8 @@ func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant
 			pauseBound = repeatDelay
 		}
 		if err != nil {
-			if ctx.Err() != nil { // The caller may close client next.
-				go func() { call.releases.Wait(); cancel() }()
+			if ctx.Err() != nil { // The caller may exit next, without a Close of client.
+				go func() { c.releases.Wait(); cancel() }()
 				<-graceCtx.Done()
 			}
 			return nil, err

@@ -3,11 +3,13 @@
 **Found by** an independent tester (a model) of the suspected bugs.
 
 **How it shows.** A worker pauses between the commit of its claim and the return of `WaitAndClaim`. The job has one attempt, so `RequeueStalled` makes it `Dead`. If the pause also outlasts the
-application's retention of dead jobs, the job is deleted, and nobody ever receives it. If the client is closed before its release commits, the job stays `Dead`.
+application's retention of dead jobs, the job is deleted, and nobody ever receives it.
 
 **Why no complete fix exists.** Take two runs. In one, the worker pauses just before the return. In the other, it returns, starts the job and crashes. It sends nothing in between, so the cluster has the same state in both
 for as long as the pause lasts. A further confirming transaction only moves that point: some last message precedes the return. In the second run, the job must not run again, and `DeleteOldest` must delete it after a
-finite time, or jobs that crash their workers fill the disk. So it is deleted in the first run too. A closed client is the first run with a pause that never ends.
+finite time, or jobs that crash their workers fill the disk. So it is deleted in the first run too. A process that dies before its release commits is the first run with a pause that never ends.
+
+I first claimed the same of a closed client. That was wrong: its process runs and knows its releases, so [`Close` now waits for them](bug-close-drops-releases.md).
 
 Only the resumed worker can tell the runs apart, so only it could store the job again. It finds the record absent, which has three causes:
 
@@ -26,4 +28,4 @@ transaction was then `Ready` beside its replacement (`TestLateRelease`, "restore
 - A job with the largest payload of an earlier version has no space for `UncountedClaims`, so its release failed. It now gets a further attempt: its `MaxAttempts` rises, and its `Attempt` keeps the claim. The case of `TestLateRelease` failed before.
 - The sample worker never deleted dead jobs, which left the choice of a retention to its readers. It now keeps them for a week.
 
-**Tests.** `TestJobOutlivesItsDeletionBeforeARelease` and `TestClosedClientUsesNoAttempt` are expected failures.
+**Tests.** `TestJobOutlivesItsDeletionBeforeARelease` is an expected failure. So is `TestReleaseOutlastsTheTimeoutOfClose`, for an outage that outlasts the wait of `Close`.

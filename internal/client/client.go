@@ -38,6 +38,8 @@ type Client struct {
 	clusterID atomic.Pointer[string] // Nil until the cluster map is known.
 	closeOnce sync.Once
 
+	closeDelays closeDelays
+
 	latestGeneration atomic.Uint64 // That of the latest attempt of Run. See Txn.PinGeneration.
 
 	// lifetime ends once the loops have stopped, so no callback can follow.
@@ -53,6 +55,7 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	}
 	c := new(Client)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.closeDelays.closing, c.closeDelays.startClosing = context.WithCancel(c.lifetime)
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
 	c.pool = transport.NewPool(poolConfig)
 	c.startWorkers(endpoints)
