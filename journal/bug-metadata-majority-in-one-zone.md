@@ -12,3 +12,9 @@ members of the crowded zone first. Four replicas would not help: a, a, b and c a
 **Cost.** In such a cluster, the metadata group tolerates one failed node, as its shards do.
 
 **Tests.** `TestMetadataGroupGrowsOnlyIfNoZoneGetsAMajority`, `TestNewClusterHasNoMetadataMajorityInOneZoneOrHost`, `TestMetadataMajorityInOneZoneShrinksWithoutACopy`.
+
+**Two gaps of that fix,** found by an independent tester (a model):
+
+- It counted dead nodes, so in zones a, a, a, b, b and c the replacement of a node of b went to a. The rule now also applies to the nodes that remain
+  (`TestReplacementOfADeadNodeGivesNoZoneAMetadataMajority`). While the only other node of a zone is full, a replacement can still go to the crowded one.
+- The previous release's `status` never called the smaller group ready, which stalled a rolling upgrade. The rule now starts at cluster version 5 (`TestMetadataGroupKeepsItsSizeBeforeVersion5`).

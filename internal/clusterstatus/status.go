@@ -130,15 +130,18 @@ func listUnconfirmedNodes(group *wire.GroupStatus) []uint32 {
 }
 
 // countTargets returns the number of nodes that placement can use for one group.
-func countTargets(nodes []*wire.NodeStatus) (targetCount int) {
-	var mapNodes []*wire.Node
+func countTargets(nodes []*wire.NodeStatus) int {
+	var activeNodes, liveNodes []*wire.Node
 	for _, node := range nodes {
-		mapNodes = append(mapNodes, &wire.Node{Address: node.Address, Zone: node.Zone, State: node.State})
-		if node.Live && node.State == wire.NodeState_ACTIVE {
-			targetCount++
+		if node.State != wire.NodeState_ACTIVE {
+			continue
+		}
+		mapNode := &wire.Node{Address: node.Address, Zone: node.Zone}
+		if activeNodes = append(activeNodes, mapNode); node.Live {
+			liveNodes = append(liveNodes, mapNode)
 		}
 	}
-	return min(targetCount, placement.CountUsableNodes(mapNodes))
+	return placement.LimitNodeCount(placement.LimitNodeCount(len(liveNodes), activeNodes), liveNodes)
 }
 
 // lacksReplicas reports whether the map names fewer nodes for group than targetCount nodes allow.

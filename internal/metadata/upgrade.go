@@ -53,6 +53,9 @@ func (l *leader) advanceClusterVersion() {
 			next.PendingClusterVersion = 0
 		}
 	})
+	if len(l.latestLosses) > len(l.latestMap.Losses) {
+		l.proposeLosses(l.latestLosses)
+	}
 }
 
 // findIncompatibleNode returns the report that stands for node if it runs without a common version, and otherwise nil.

@@ -20,3 +20,15 @@ func TestVersionOfAShardRestoresALostFinalization(t *testing.T) {
 	h.run(time.Second)
 	require.Equal(t, version, h.group.state.ClusterMap.ClusterVersion)
 }
+
+func TestFinalizationCopiesTheLossReportsIntoTheMap(t *testing.T) {
+	h := startHarness(t, 3, Settings{})
+	h.group.leader.proposeLosses([]*wire.LossReport{{Generation: 1}})
+	h.run(time.Second)
+	require.Empty(t, h.group.state.ClusterMap.Losses)
+	replica := &wire.ReplicaReport{Status: &wire.ReplicaStatus{Group: 1}, Shard: &wire.ShardReport{ClusterVersion: clusterversion.Version5}}
+	h.callAdmin(&wire.AdminRequest{Body: &wire.AdminRequest_Report{Report: &wire.NodeReport{NodeId: 1, Replicas: []*wire.ReplicaReport{replica}}}})
+	h.group.leader.advanceClusterVersion()
+	h.run(time.Second)
+	require.Len(t, h.group.state.ClusterMap.Losses, 1)
+}

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -11,7 +12,7 @@ import (
 type layout struct {
 	nodes       []*node // Indexed by node ID - 1.
 	groups      []*group
-	usableCount int // See CountUsableNodes.
+	usableCount int // The active nodes, after LimitNodeCount.
 	// toleratedConflicts lets two replicas share a zone or a host if there are too few to separate those of a shard.
 	toleratedConflicts conflicts
 }
@@ -37,7 +38,8 @@ type group struct {
 }
 
 func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health) *layout {
-	l := &layout{usableCount: CountUsableNodes(clusterMap.Nodes)}
+	l := new(layout)
+	var activeNodes, remainingNodes []*wire.Node
 	zones, hosts := make(map[string]*domain), make(map[string]*domain)
 	usableZones, usableHosts := make(map[*domain]bool), make(map[*domain]bool)
 	for _, entry := range clusterMap.Nodes {
@@ -47,10 +49,18 @@ func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health
 			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isActive: isActive, isFull: health == DiskFull,
 			isLive: health == Live || health == FailedTarget || health == DiskFull,
 		}
+		if isActive {
+			activeNodes = append(activeNodes, entry)
+		}
 		if !n.isLeaving {
+			remainingNodes = append(remainingNodes, entry)
 			usableZones[n.zone], usableHosts[n.host] = true, true
 		}
 		l.nodes = append(l.nodes, n)
+	}
+	// To the status of an earlier release, a smaller metadata group would never be ready.
+	if l.usableCount = len(activeNodes); clusterversion.GetActive(clusterMap) >= clusterversion.Version5 {
+		l.usableCount = LimitNodeCount(LimitNodeCount(l.usableCount, activeNodes), remainingNodes)
 	}
 	for index, domainCount := range []int{len(usableZones), len(usableHosts)} {
 		if domainCount < shardReplicaCount {

@@ -36,24 +36,21 @@ func GetReplicaCount(group keyspace.GroupID, nodeCount int) int {
 	return min(shardReplicaCount, nodeCount)
 }
 
-// CountUsableNodes returns the nodeCount for GetReplicaCount. That is the number of active nodes, but at most 3 if their zones
-// or hosts can separate 3 replicas, and would give one a majority of 5.
-func CountUsableNodes(nodes []*wire.Node) (nodeCount int) {
+// LimitNodeCount returns nodeCount for GetReplicaCount, or 3 if nodes are enough for 5 replicas, but their zones or hosts
+// can separate 3 replicas and would give one a majority of 5.
+func LimitNodeCount(nodeCount int, nodes []*wire.Node) int {
 	countsByZone, countsByHost := make(map[string]int), make(map[string]int)
 	for _, node := range nodes {
-		if node.State == wire.NodeState_ACTIVE {
-			nodeCount++
-			countsByZone[node.Zone]++
-			countsByHost[getHost(node)]++
-		}
+		countsByZone[node.Zone]++
+		countsByHost[getHost(node)]++
 	}
 	for _, counts := range []map[string]int{countsByZone, countsByHost} {
 		capacity := 0
 		for _, count := range counts {
 			capacity += min(count, metadataReplicaCount/2)
 		}
-		if len(counts) >= shardReplicaCount && capacity < metadataReplicaCount {
-			return shardReplicaCount
+		if len(nodes) >= metadataReplicaCount && len(counts) >= shardReplicaCount && capacity < metadataReplicaCount {
+			return min(nodeCount, shardReplicaCount)
 		}
 	}
 	return nodeCount
@@ -78,7 +75,7 @@ func CreateMap(clusterID string, nodes []*wire.Node, shardCount int) *wire.Clust
 			shard.addMember(l.chooseNode(shard, nil))
 		}
 	}
-	for range GetReplicaCount(keyspace.MetadataGroup, l.usableCount) {
+	for range GetReplicaCount(keyspace.MetadataGroup, LimitNodeCount(len(nodes), nodes)) {
 		metadata := l.groups[keyspace.MetadataGroup]
 		metadata.addMember(l.chooseNode(metadata, nil))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -16,7 +17,9 @@ func createMapInZones(zones string) *wire.ClusterMap {
 	for index, zone := range zones {
 		nodes = append(nodes, &wire.Node{Address: fmt.Sprintf("host%d:1", index), Zone: string(zone)})
 	}
-	return CreateMap("test", nodes, 12)
+	clusterMap := CreateMap("test", nodes, 12)
+	clusterMap.ClusterVersion = clusterversion.Version5
+	return clusterMap
 }
 
 func TestMetadataGroupGrowsOnlyIfNoZoneGetsAMajority(t *testing.T) {
@@ -69,4 +72,17 @@ func TestFullNodeIsTheFirstSourceOfAMove(t *testing.T) {
 		next := Rebalance(clusterMap, observeSettled(clusterMap, map[uint32]Health{fullID: DiskFull}), 1)
 		require.True(t, slices.ContainsFunc(next.GetGroups(), func(group *wire.Placement) bool { return !slices.Contains(group.NodeIds, fullID) }))
 	}
+}
+
+func TestReplacementOfADeadNodeGivesNoZoneAMetadataMajority(t *testing.T) {
+	const nodeOfZoneB = 5
+	clusterMap, _ := rebalanceFully(t, createMapInZones("aaabbc"), map[uint32]Health{nodeOfZoneB: Dead})
+	requireSeparated(t, clusterMap, getZone)
+}
+
+func TestMetadataGroupKeepsItsSizeBeforeVersion5(t *testing.T) {
+	clusterMap := createMapInZones("aaabc")
+	clusterMap.ClusterVersion, clusterMap.Groups[keyspace.MetadataGroup].NodeIds = clusterversion.Base, []uint32{1, 2, 3, 4, 5}
+	clusterMap, _ = rebalanceFully(t, clusterMap, nil)
+	require.Len(t, clusterMap.Groups[keyspace.MetadataGroup].NodeIds, 5)
 }
