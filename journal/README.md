@@ -8,15 +8,15 @@ A bug entry can belong to several topics.
 
 | topic | design entries | words in the names of bug entries |
 | --- | --- | --- |
-| Transactions | [coordinator](coordinator.md), [commit-path](commit-path.md), [shard-leader](shard-leader.md), [conditional-writes](conditional-writes.md), [early-reads](early-reads.md), [mvcc-store](mvcc-store.md), [lock-listing](lock-listing.md), [shard-packages](shard-packages.md), [transaction-review](transaction-review.md) | `{abort,commit,prewrite,condition,conflict,outcome,verdict,validation,prepare,ttl,-lock}` |
-| Contention | [wait-queue](wait-queue.md), [range-retry-queues](range-retry-queues.md) | `{starve,-turn,deadlock,retry}` |
+| Transactions | [coordinator](coordinator.md), [commit-path](commit-path.md), [shard-leader](shard-leader.md), [conditional-writes](conditional-writes.md), [early-reads](early-reads.md), [mvcc-store](mvcc-store.md), [lock-listing](lock-listing.md), [shard-packages](shard-packages.md), [transaction-review](transaction-review.md), [empty-scans](empty-scans.md) | `{abort,commit,prewrite,condition,conflict,outcome,verdict,validation,prepare,ttl,-lock}` |
+| Contention | [wait-queue](wait-queue.md), [range-retry-queues](range-retry-queues.md), [inferred-retry-loops](inferred-retry-loops.md), [contended-loads](contended-loads.md) | `{starve,-turn,deadlock,retry}` |
 | Timestamps and retention | [request-timestamps](request-timestamps.md), [oracle-confirmation](oracle-confirmation.md), [gc-watermarks](gc-watermarks.md) | `{clock,timestamp,oracle,watermark,-pin,expire}` |
-| Job queue and watches | [jobqueue](jobqueue.md), [queue-migration](queue-migration.md), [queue-unreturned-claims](queue-unreturned-claims.md), [watches](watches.md), [example-workers](example-workers.md) | `{job,claim,worker,count,partition,batch,queue,watch,-wait-,delete-oldest,complete-if,due-timer,producer}` |
-| Replication and elections | [continuous-trust](continuous-trust.md), [forked-terms](forked-terms.md), [lost-state](lost-state.md), [restart-marker](restart-marker.md), [learner-only-return](learner-only-return.md), [joint-consensus](joint-consensus.md), [election-model](election-model.md), [election-timer](election-timer.md), [raft-input](raft-input.md), [snapshot-transfer](snapshot-transfer.md), [replication-review](replication-review.md), [library-review](library-review.md) | `{election,campaign,vote,replica,leader,follower,snapshot,lost-state,marker}` |
-| Recovery from a lost majority | [generations](generations.md), [settlement](settlement.md) | `{recover,assembl,fence,stale-majority}` |
-| Membership and upgrades | [cluster-creation](cluster-creation.md), [single-node-cluster](single-node-cluster.md), [rolling-upgrades](rolling-upgrades.md), [upgrade-check](upgrade-check.md) | `{init,join,cluster,node,drain,move,upgrade,metadata,advertise}` |
+| Job queue and watches | [jobqueue](jobqueue.md), [queue-migration](queue-migration.md), [queue-unreturned-claims](queue-unreturned-claims.md), [queue-revocation-list](queue-revocation-list.md), [queue-generations](queue-generations.md), [queue-repair](queue-repair.md), [watches](watches.md), [example-workers](example-workers.md) | `{job,claim,worker,count,partition,batch,queue,watch,-wait-,delete-oldest,complete-if,due-timer,producer}` |
+| Replication and elections | [continuous-trust](continuous-trust.md), [leader-rollback](leader-rollback.md), [relayed-votes](relayed-votes.md), [forked-terms](forked-terms.md), [lost-state](lost-state.md), [restart-marker](restart-marker.md), [learner-only-return](learner-only-return.md), [joint-consensus](joint-consensus.md), [election-model](election-model.md), [election-timer](election-timer.md), [raft-input](raft-input.md), [snapshot-transfer](snapshot-transfer.md), [replication-review](replication-review.md), [library-review](library-review.md) | `{election,campaign,vote,replica,leader,follower,snapshot,lost-state,marker}` |
+| Recovery from a lost majority | [generations](generations.md), [recover-verdict](recover-verdict.md), [settlement](settlement.md), [accepted-loss](accepted-loss.md) | `{recover,assembl,fence,stale-majority}` |
+| Membership and upgrades | [cluster-creation](cluster-creation.md), [single-node-cluster](single-node-cluster.md), [rolling-upgrades](rolling-upgrades.md), [upgrade-check](upgrade-check.md), [cluster-version-5](cluster-version-5.md), [unreleased-features](unreleased-features.md) | `{init,join,cluster,node,drain,move,upgrade,metadata,advertise}` |
 | Storage | [storage-engine](storage-engine.md), [write-ahead-log](write-ahead-log.md), [storage-performance](storage-performance.md), [bulk-load](bulk-load.md), [cold-reads](cold-reads.md), [cold-scans](cold-scans.md), [checkpoint-lookups](checkpoint-lookups.md), [mass-deletion](mass-deletion.md), [queue-backlog](queue-backlog.md) | `{checkpoint,-log,deferred,level-zero,space,scan}` |
-| Damaged and full disks | [table-damage](table-damage.md), [read-errors-at-the-start](read-errors-at-the-start.md), [full-disk](full-disk.md) | `{damage,disk,sector,manifest,-table,read-error,unreadable}` |
+| Damaged and full disks | [table-damage](table-damage.md), [read-errors-at-the-start](read-errors-at-the-start.md), [full-disk](full-disk.md), [log-in-the-reserve](log-in-the-reserve.md), [exhausted-voters](exhausted-voters.md) | `{damage,disk,sector,manifest,-table,read-error,unreadable}` |
 | Memory | [memory-limit](memory-limit.md), [loop-stalls](loop-stalls.md) | `{memory,arenas,reservation}` |
 | Overload | [load-control](load-control.md), [overload](overload.md), [client-window](client-window.md), [many-clients](many-clients.md), [ping-storms](ping-storms.md) | `{overload,window,clients,large,timed-out,grants}` |
 | Network and slow nodes | [connections](connections.md), [router-leader-search](router-leader-search.md), [blocked-links](blocked-links.md), [slow-nodes](slow-nodes.md), [distant-leaders](distant-leaders.md), [leadership-stability](leadership-stability.md) | `{link,slow,round-trip,connection,probe,responses,certificate,descriptor,frame,time-out}` |
