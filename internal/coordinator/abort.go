@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -72,7 +73,7 @@ func (m *commit) fail(cause error) {
 	case errors.Is(cause, ErrTxnMismatch), errors.Is(cause, ErrWrongPrimary):
 		// The record belongs to another commit, which an Abort would destroy.
 		m.stop(stateInDoubt, cause)
-	case !m.isShared && m.mayHideEntriesFromRerun():
+	case !m.isShared && m.mustWaitForAbort():
 		m.abortParticipants(cause, func() { m.stop(stateAborted, cause) })
 	case !m.isShared:
 		m.abortAlone(cause)
@@ -99,20 +100,24 @@ func (m *commit) abortAlone(cause error) {
 	m.stop(stateAborted, cause)
 }
 
-// mayHideEntriesFromRerun reports whether the caller must learn of a failure only after the Finalize requests are sent. A
-// SkipLocked scan of its rerun would otherwise overtake them, and skip the entries that this attempt has locked.
-func (m *commit) mayHideEntriesFromRerun() bool {
-	return m.txn.queueScans.first != nil && m.sentCount > 1 && !m.router.IsUnreachable(m.primaryShard)
+// mustWaitForAbort reports whether the caller must learn of a failure only after the primary has aborted and the Finalize requests
+// are sent. A later SkipLocked scan of any client would otherwise overtake them, and skip the entries that this attempt has locked.
+func (m *commit) mustWaitForAbort() bool {
+	return m.sentCount > 0 && !m.router.IsUnreachable(m.primaryShard)
 }
 
-// abortParticipants aborts at the primary, passes its decision to the secondaries and calls done. It addresses
-// all of them, because a duplicate of a refused prewrite can still succeed.
+// abortParticipants aborts at the primary and passes its decision to the secondaries. It addresses all of them, because a
+// duplicate of a refused prewrite can still succeed. It calls done after the first attempt, even if it has to repeat the Abort.
 func (m *commit) abortParticipants(cause error, done func()) {
 	m.isStopped = true
 	m.cancelPrewrites()
 	// After the TTL, the leaders resolve the locks by themselves.
 	deadline := m.loop.Now() + m.ttl
-	isCancelled := func() bool { return m.isClosed || m.loop.Now() > deadline }
+	done = sync.OnceFunc(done)
+	isCancelled := func() bool {
+		done() // An attempt has failed.
+		return m.isClosed || m.loop.Now() > deadline
+	}
 	m.abortCount++
 	m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(response *wire.Response) {
 		if decided, ok := readDecision(m.prepared.ID, response); ok {

@@ -103,9 +103,9 @@ func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 		committed, _ := h.commit(txn)
 		h.skipSent()
 		h.answer(newFailure(code), "prewrite@2")
-		committed.expect(expected)
 		h.expectSent("abort@1")
 		h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@3")
+		committed.expect(expected)
 		require.Equal(t, code != wire.ErrorCode_TXN_TOO_OLD, txn.IsRetryable(), code)
 	}
 }
@@ -115,10 +115,10 @@ func TestOracleFailureAfterPrewriteAborts(t *testing.T) {
 	committed, _ := h.commit(h.put(h.begin(Options{LockTTL: time.Minute}), key1, key2))
 	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
 	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
-	committed.expect(ErrUnavailable)
 	h.expectSent("prewrite@1", "prewrite@2", "abort@1")
 
 	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "abort@1")
+	committed.expect(ErrUnavailable)
 	h.advance(minResendDelay)
 	h.expectSent("abort@1")
 	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")

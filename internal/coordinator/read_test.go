@@ -273,6 +273,7 @@ func TestSkipLockedScanReleasesUnusedReservations(t *testing.T) {
 			expectedSent, expectedKeys = []string{"prewrite@2", "validate@2", "commit@2", "releasereservations@2"}, expectedKeys[1:]
 		} else {
 			h.answer(newConflict(written), "prewrite@2")
+			h.answer(abortedResponse, "abort@2")
 		}
 		require.Equal(t, expectedKeys, h.expectSent(expectedSent...)[slices.Index(expectedSent, "releasereservations@2")].GetReleaseReservations().Keys)
 	}

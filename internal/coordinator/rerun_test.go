@@ -123,6 +123,7 @@ func TestFirstRetryOfALoopWaitsOnOneShardAndRetractsItsOtherReports(t *testing.T
 	first := h.put(h.begin(Options{}), key1, key2)
 	h.commit(first)
 	h.answer(newConflict(key1), "prewrite@1")
+	h.answer(abortedResponse, "abort@1")
 	h.skipSent()
 	require.Equal(t, [][]byte{key1, key2}, h.reportedKeys)
 	h.coordinator.Begin(Options{Retry: first.GetNextRetryState()}, h.newResult().set)

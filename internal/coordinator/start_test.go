@@ -71,9 +71,9 @@ func TestCommitWithoutReadAbortsIfOracleFails(t *testing.T) {
 	h, _ := newHarnessWithUnusedTimestamp(t)
 	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
 	committed, _ := h.commit(h.put(h.beginLazily(), key1, key2))
-	committed.expect(ErrUnavailable)
 	h.expectSent("prewrite@1", "prewrite@2", "abort@1")
 	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	committed.expect(ErrUnavailable)
 
 	committed, _ = h.commit(h.put(h.beginLazily(), key1, key2))
 	committed.expect(ErrUnavailable)
@@ -85,6 +85,7 @@ func TestUnusedTimestampBelowSafePointCausesRerun(t *testing.T) {
 	txn := h.put(h.beginLazily(), key1, key2)
 	committed, _ := h.commit(txn)
 	h.answer(newFailure(wire.ErrorCode_TXN_TOO_OLD), "prewrite@2")
+	h.answer(abortedResponse, "abort@1")
 	require.NotErrorIs(t, committed.err, ErrTxnTooOld)
 	require.True(t, txn.IsRetryable())
 }

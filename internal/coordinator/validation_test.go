@@ -39,10 +39,10 @@ func TestFailedConditionIsReportedOnceTheReadsAreValidated(t *testing.T) {
 	h.answer(emptyResponse, "validate@1")
 	require.False(t, committed.isDone)
 	h.answer(emptyResponse, "validate@3")
-	committed.expect(ErrConditionFailed)
-	require.False(t, txn.IsRetryable())
 	h.expectSent("abort@1")
 	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	committed.expect(ErrConditionFailed)
+	require.False(t, txn.IsRetryable())
 }
 
 func TestOtherFailuresPrecedeAFailedCondition(t *testing.T) {
@@ -51,6 +51,7 @@ func TestOtherFailuresPrecedeAFailedCondition(t *testing.T) {
 			h := newHarness(t)
 			txn, committed, _ := h.reachValueFailure()
 			h.answer(response, name)
+			h.answer(abortedResponse, "abort@1")
 			committed.expect(expected)
 			require.NotErrorIs(t, committed.err, ErrConditionFailed)
 			require.True(t, txn.IsRetryable())
@@ -88,6 +89,7 @@ func TestFailedConditionWithoutReadsNeedsNoValidation(t *testing.T) {
 	require.NoError(t, txn.PutIf(key2, nil, nil))
 	committed, _ := h.commit(txn)
 	h.answer(newValueFailure(wire.ErrorCode_CONDITION_FAILED, key2), "prewrite@2")
+	h.answer(abortedResponse, "abort@1")
 	committed.expect(ErrConditionFailed)
 }
 
@@ -110,9 +112,9 @@ func TestRefusedAddIsConfirmedAtAFreshTimestamp(t *testing.T) {
 		require.Greater(t, read.Ts, txn.ID().StartTS)
 		require.Equal(t, txn.ID().StartTS, read.HolderStartTs, "a wait for a younger transaction could deadlock")
 		h.answer(newValues(test.latest), "read@2")
-		committed.expect(test.expected)
 		h.expectSent("abort@1")
 		h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+		committed.expect(test.expected)
 		require.Equal(t, IsRetryable(test.expected), txn.IsRetryable())
 	}
 }

@@ -16,6 +16,7 @@ func (h *harness) retryAfterConflict(options Options) (first, second *Txn, begun
 	first.options.Retry.Attempt = 1
 	h.commit(first)
 	h.answer(newConflict(key1), "prewrite@1")
+	h.answer(abortedResponse, "abort@1")
 	h.skipSent()
 	require.True(h.t, first.IsRetryable())
 	begun = h.newResult()
@@ -27,6 +28,7 @@ func TestFirstRerunWaitsOnlyOnTheShardOfItsConflict(t *testing.T) {
 	first := h.put(h.begin(Options{UsesRetry: true}), key1, makeKey(1, "other"), key2)
 	h.commit(first)
 	h.answer(newConflict(key1), "prewrite@1")
+	h.answer(abortedResponse, "abort@1")
 	h.skipSent()
 	first.Retry(h.newResult().set)
 	require.Len(t, h.expectSent("acquirespans@1")[0].GetAcquireSpans().Spans, 2)
