@@ -201,7 +201,7 @@ func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor
 		}
 		successor := w.addReplica(installed, r.recovery)
 		successor.allowedBacklogLength, successor.addressedGeneration = successor.countUnappliedEntries(), r.addressedGeneration
-		successor.isLagging, successor.witness = r.isLagging, r.witness
+		successor.isLagging, successor.witness, successor.ticksSinceOutage = r.isLagging, r.witness, r.ticksSinceOutage
 		done(successor)
 	})
 }
