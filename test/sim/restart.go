@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 )
@@ -90,19 +89,9 @@ func (s *simulation) checkRestart() error {
 	s.scheduler.Advance(drawDuration(random, 2*time.Second))
 	restarted.start()
 	restartedAt := s.scheduler.Now()
-	err := s.waitUntil(resumeTimeout, s.commitOnAllShards)
+	err := s.waitUntil(resumeTimeout, s.commitFinalTxn)
 	if delay := s.scheduler.Now() - restartedAt; err != nil || delay > resumeTimeout {
 		return errors.Join(fmt.Errorf("no commit for %v after %s restarted while %s was dead\n%s", delay, restarted.address, dead.address, s.describeReplicas()), err)
 	}
 	return nil
-}
-
-// commitOnAllShards commits the final transaction, and then only its writes if its reads have outlasted the snapshot. That happens on
-// a healthy cluster with the shortest versionRetention, and checkRetention refuses an earlier ErrTxnTooOld.
-func (s *simulation) commitOnAllShards() error {
-	if err := s.commitScansAndAdds(allPrefixes...); !errors.Is(err, coordinator.ErrTxnTooOld) {
-		return err
-	}
-	adds, _ := newCounterAdds()
-	return s.commitOperatorTxn(adds)
 }
