@@ -10,6 +10,6 @@
 
 **Rejected.** Subtracting waits from the duration. The client cannot tell a wait for a lock from a slow read, and the hold timeout must cover both.
 
-**Cost.** A slow attempt that begins its wait late in its call can get a grant that it has no time to use.
+**Cost.** A slow attempt that begins its wait late in its call can get a grant that it has no time to use. Under overload that was [every grant](bug-overloaded-key-grants-too-late.md).
 
 **Test.** `TestRerunAfterALongLockWaitMayQueueForHalfOfItsRemainingTime`.

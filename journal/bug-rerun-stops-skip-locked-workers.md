@@ -10,6 +10,6 @@
 
 **Rejected.** Omitting only the returned entries. The workers would then queue on the job's record.
 
-**Cost.** Such a transaction may need one attempt per contended key.
+**Cost.** Such a transaction may need one attempt per contended key, up to [ten](bug-skip-locked-update-of-many-keys-starves.md).
 
 **Test.** `TestRerunOfASkipLockedScanAcquiresOnlyContendedKeys`.

@@ -56,6 +56,7 @@ func (t *Txn) Retry(done func(error)) *Txn {
 	next.options.Retry = t.GetNextRetryState()
 	t.coordinator.loop.Post(func() {
 		next.queue.callDeadline = cmp.Or(t.queue.callDeadline, t.load.deadline)
+		next.queue.previousWorkDuration = t.queue.workDuration
 		if err := next.coordinator.checkReplacement(); err != nil {
 			next.state, next.failure = stateAborted, err
 			done(err)

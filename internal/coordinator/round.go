@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
@@ -27,7 +29,8 @@ type readRound struct {
 	reader       reader
 	done         func(error) // Nil once called.
 	pendingCount int
-	cancelCount  uint32 // Txn.cancelCount at the creation.
+	startedAt    time.Duration // 0 before start.
+	cancelCount  uint32        // Txn.cancelCount at the creation.
 	// isConfirmation means that the round repeats the transaction's early read.
 	isConfirmation bool
 
@@ -50,6 +53,7 @@ func (r *readRound) finishIfCancelled() bool {
 }
 
 func (r *readRound) start() {
+	r.startedAt = cmp.Or(r.startedAt, r.txn.coordinator.loop.Now())
 	if r.finishIfCancelled() {
 		return
 	}
@@ -109,6 +113,7 @@ func (r *readRound) complete(err error) {
 func (r *readRound) finish(err error) {
 	if done := r.done; done != nil {
 		r.done = nil
+		r.txn.queue.readDuration += r.txn.coordinator.loop.Now() - r.startedAt
 		r.txn.endStep()
 		done(err)
 	}

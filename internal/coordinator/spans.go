@@ -41,7 +41,8 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 		case use.isQueued || use.isChanged:
 			spans = append(spans, newKeySpan(aliasBytes(key), use))
 		// The next SkipLocked scan may return other entries. Workers that take this attempt's would wait for their keys.
-		case !t.queueScans.hasScan() || t.options.Retry.hasKey(aliasBytes(key)):
+		// From minCoverAttempt that is accepted, because the keys with conflicts alone may never fit into the spans.
+		case !t.queueScans.hasScan() || t.options.Retry.Attempt >= minCoverAttempt || t.options.Retry.hasKey(aliasBytes(key)):
 			uncontended = append(uncontended, newKeySpan(aliasBytes(key), use))
 		}
 	}

@@ -48,6 +48,10 @@ type txnQueueState struct {
 	grantedAt       time.Duration      // 0 unless this coordinator has obtained the grant.
 	commitStartedAt time.Duration      // 0 until a commit starts.
 	duration        time.Duration      // From the grant, or else the StartTS, to the first releaseSnapshot.
+	readDuration    time.Duration      // The sum over the finished readRounds.
+	// workDuration is the part of duration outside of reads and the commit, which may wait for locks.
+	workDuration         time.Duration
+	previousWorkDuration time.Duration // 0 unless Retry has started this attempt.
 }
 
 // getHoldTimeout bounds the time for which a stalled attempt, or a gateway caller that never ends it, delays others. It
@@ -128,8 +132,14 @@ func (t *Txn) acquireEntry(priority keyspace.Timestamp, spans []*wire.Span, hold
 	var maxWaitMs uint32
 	if t.queue.callDeadline != 0 {
 		// The previous attempt may have spent most of the call's timeout behind a lock, so its duration is only an upper bound.
-		margin := min(max(t.queue.callDeadline-now, 0)/4, retry.getHoldTimeout())
-		entry.deadline, maxWaitMs = t.queue.callDeadline-margin, max(1, countMilliseconds(t.queue.callDeadline-2*margin-now))
+		remaining := max(t.queue.callDeadline-now, 0)
+		minMargin := min(remaining/4, retry.getHoldTimeout())
+		margin := minMargin
+		// Its work is a lower bound, unless it has stalled. Only a faster attempt can finish if that work no longer fits.
+		if work := t.queue.previousWorkDuration; work < remaining {
+			margin = max(margin, min(work*5/4, remaining/2))
+		}
+		entry.deadline, maxWaitMs = t.queue.callDeadline-margin, max(1, countMilliseconds(remaining-margin-minMargin))
 	}
 	entry.done = func(err error) {
 		switch {
@@ -241,7 +251,8 @@ func (c *Coordinator) renewEntries() {
 // leaveQueue is part of releaseSnapshot, and precedes its change of isReleased.
 func (t *Txn) leaveQueue() {
 	if !t.isReleased && t.pinNode.item != nil {
-		t.queue.duration = t.coordinator.loop.Now() - cmp.Or(t.queue.grantedAt, t.pinnedAt)
+		startedAt, now := cmp.Or(t.queue.grantedAt, t.pinnedAt), t.coordinator.loop.Now()
+		t.queue.duration, t.queue.workDuration = now-startedAt, max(cmp.Or(t.queue.commitStartedAt, now)-startedAt-t.queue.readDuration, 0)
 	}
 	if t.queue.entry != nil {
 		t.coordinator.releaseEntry(t.queue.entry, ErrClosed)
