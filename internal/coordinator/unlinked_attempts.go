@@ -86,10 +86,20 @@ func (t *Txn) reportConflict(err error) {
 	}
 	report.spans = t.chooseSpans(conflictKey)
 	if !t.options.SnapshotIsolation {
-		ranges := t.listScannedRanges()
+		ranges := t.listInferredRanges(conflictKey)
 		report.spans, report.writesInRanges = appendRangeSpans(report.spans, ranges), slices.ContainsFunc(ranges, t.writesIn)
 	}
 	t.coordinator.loop.Post(func() { t.sendReport(report) })
+}
+
+// listInferredRanges returns the ranges that an inferred entry holds after a conflict on conflictKey.
+func (t *Txn) listInferredRanges(conflictKey []byte) []KeyRange {
+	ranges := t.listScannedRanges()
+	hasConflict := func(scanned KeyRange) bool { return scanned.contains(aliasString(conflictKey)) }
+	if len(ranges) > maxRangeSpanCount && !slices.ContainsFunc(ranges, hasConflict) {
+		return nil // Their cover would stop keys that t has not read. A conflict in one of them extends the entry.
+	}
+	return ranges
 }
 
 func (t *Txn) sendReport(report *conflictReport) {

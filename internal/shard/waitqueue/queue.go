@@ -87,6 +87,7 @@ type Queue[W any] struct {
 	size       int
 	inherited  map[keyspace.Timestamp]inheritedPriority // By start timestamp.
 	inferences []*Inference
+	cooldowns  []rangeCooldown
 }
 
 type inheritedPriority struct {
@@ -132,7 +133,9 @@ func (q *Queue[W]) Add(acquire *wire.AcquireSpansRequest, now time.Duration) (re
 			return removed, ErrLongWait
 		}
 	}
-	acquire = acquire.CloneVT()
+	if acquire = acquire.CloneVT(); acquire.Loop != nil {
+		q.applyCooldowns(acquire, now)
+	}
 	entry := &Entry[W]{priority: acquire.Priority, attempt: acquire.Attempt, spans: acquire.Spans, addedAt: now, expiresAt: now + rpc.QueueEntryTTL}
 	entry.holdTimeout = time.Duration(acquire.MaxLockAgeMs) * time.Millisecond
 	if q.entries.Set(entry.priority, entry); acquire.Loop != nil {
@@ -191,6 +194,7 @@ func (q *Queue[W]) removeEntry(priority keyspace.Timestamp, attempt uint32, now 
 	}
 	if q.entries.Delete(priority); entry.inference != nil {
 		q.inferences = slices.DeleteFunc(q.inferences, func(other *Inference) bool { return other == entry.inference })
+		q.shortenCooldowns(priority, entry.inference.addedAt, now)
 	}
 	q.shortenPermit(priority, entry.attempt, entry.addedAt, now)
 	for _, span := range entry.spans {
