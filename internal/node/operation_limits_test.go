@@ -1,0 +1,173 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+// The command is cancelled after increasing delays. See journal/bug-interrupted-recover-freezes-the-cluster.md.
+func TestClusterResumesAfterAnInterruptedRecover(t *testing.T) {
+	var violation error
+	for delay := networkDelay; violation == nil; delay += max(networkDelay, delay/4) {
+		c := startCluster(t, 3, 1, Config{})
+		c.stopNode(3)
+		c.scheduler.Advance(10 * time.Second)
+		run := c.startRecovery(generation.Config{}, 3)
+		if c.scheduler.Advance(delay); run.isDone {
+			require.NoError(t, run.err)
+			break
+		}
+		run.Cancel(errRunCancelled)
+		c.scheduler.Advance(time.Minute)
+		if failure := c.callLeader(newTimestampRequest()).Error; failure != nil {
+			violation = fmt.Errorf("no timestamp a minute after recover was interrupted at %v: %v", delay, failure)
+			require.NoError(t, c.tryRecover(3))
+			c.writeValue("value")
+		}
+	}
+	knownbug.Expect(t, violation)
+}
+
+// See journal/bug-lossless-recover-aborts-transactions.md.
+func TestTransactionsOutlastALosslessRecover(t *testing.T) {
+	c := startSettlementCluster(t)
+	reader := c.beginTxn()
+	prepared := c.prepareTxn()
+	c.runRecovery()
+	_, readErr := c.readKey(reader, 1)
+	for _, violation := range []error{readErr, c.commitPrepared(prepared)} {
+		if violation != nil {
+			require.ErrorIs(t, violation, coordinator.ErrTxnAborted)
+		}
+		knownbug.Expect(t, violation)
+	}
+}
+
+// See journal/bug-expired-lock-behind-a-partition.md.
+func TestExpiredLockIsResolvedWithoutALinkBetweenItsShards(t *testing.T) {
+	c := startSettlementCluster(t)
+	var txn *coordinator.Txn
+	require.NoError(t, c.awaitResult(func(done func(error)) {
+		txn = c.coordinator.Begin(coordinator.Options{Primary: c.findKey(1), LockTTL: 5 * time.Second}, done)
+	}))
+	c.putKeys(txn, 1, 2)
+	require.NoError(t, c.awaitResult(func(done func(error)) { txn.Prepare(done) }))
+	groups := c.getNode(1).ClusterMap().Groups
+	isMember := func(address string, shard int) bool {
+		return slices.ContainsFunc(groups[shard].NodeIds, func(nodeID uint32) bool { return getAddress(int(nodeID)) == address })
+	}
+	c.isPartitioned = func(first, second string) bool { return isMember(first, 1) && isMember(second, 2) }
+	c.scheduler.Advance(10 * time.Second)
+	reader := c.beginTxn()
+	_, err := c.readKey(reader, 1)
+	require.NoError(t, err, "the primary lock has expired")
+
+	read, err := reader.NewRead([][]byte{c.findKey(2)})
+	require.NoError(t, err)
+	violation := errors.New("the read of the secondary key still waits after 30 s")
+	read.Fetch(func(err error) { violation = err })
+	c.scheduler.Advance(30 * time.Second)
+	knownbug.Expect(t, violation)
+
+	c.isPartitioned = nil
+	require.Empty(t, c.listWrittenShards(c.beginTxn()))
+}
+
+// No node has activated the first preparation. See journal/bug-prepared-node-waits-for-a-lost-node.md.
+func TestInitIsRepeatableWithoutItsFirstNode(t *testing.T) {
+	c := startNodes(t, 4, Config{})
+	c.prepareNodes("first", 1, 3, 1)
+	c.stopNode(1)
+	c.scheduler.Advance(10 * time.Minute)
+	var violation error
+	if failure := c.callNode(2, newPreparation("second", 2, 3, 4)).Error; failure != nil {
+		require.Contains(t, failure.Message, "may have activated")
+		violation = errors.New(failure.Message)
+	}
+	knownbug.Expect(t, violation)
+
+	c.startEmptyNode(2, 2)
+	require.Nil(t, c.callNode(2, newPreparation("second", 2, 3, 4)).Error)
+}
+
+// See journal/bug-dead-seed-under-an-alias-blocks-a-join.md.
+func TestNewNodeJoinsBesideADeadJoinPeerUnderAnAlias(t *testing.T) {
+	const aliasNumber = 99
+	c := startCluster(t, 3, 2, Config{})
+	c.processes[getAddress(aliasNumber)] = c.stopNode(1)
+	c.startEmptyNode(4, aliasNumber, 2)
+	c.scheduler.Advance(time.Minute)
+	var violation error
+	if c.getNode(4).ClusterID() == "" {
+		violation = errors.New("node 4 has joined no cluster after a minute, although its seed node 2 runs")
+	}
+	knownbug.Expect(t, violation)
+
+	c.config.ClusterID = "test"
+	c.startEmptyNode(4, aliasNumber, 2)
+	c.waitUntilMember(4, "test")
+}
+
+// See journal/bug-pending-upgrade-cannot-be-cancelled.md.
+func TestPendingUpgradeEndsAfterARollback(t *testing.T) {
+	c := startUpgradedCluster(t)
+	number := c.findMetadataFollower()
+	stopped := c.stopNode(number)
+	require.Nil(t, c.beginFinalization())
+	c.selectBinary(oldVersion)
+	require.NoError(t, c.startNode(number, stopped))
+	c.scheduler.Advance(10 * time.Minute)
+	var violation error
+	if upgrade := c.waitUntilReady().Upgrade; upgrade.PendingVersion != 0 {
+		violation = fmt.Errorf("version %d is still pending 10 minutes after the rollback of node %d", upgrade.PendingVersion, number)
+	}
+	knownbug.Expect(t, violation)
+}
+
+// slowLinkSender is a client's rpc.Sender that delays the requests for slowAddress.
+type slowLinkSender struct {
+	endpoint
+	slowAddress string
+	delay       time.Duration
+}
+
+func (s slowLinkSender) SendRequest(address string, request *wire.Request) {
+	if address != s.slowAddress {
+		s.endpoint.SendRequest(address, request)
+		return
+	}
+	delayed := request.CloneVT()
+	s.scheduler.After(s.delay, func() { s.endpoint.SendRequest(address, delayed) })
+}
+
+// See journal/bug-leader-with-slow-client-links.md.
+func TestClientAvoidsALeaderWhoseClientLinksAreSlow(t *testing.T) {
+	const linkDelay = 300 * time.Millisecond
+	c := startCluster(t, 3, 1, Config{})
+	c.scheduler.Advance(5 * time.Second)
+	sender := slowLinkSender{endpoint{cluster: c}, getAddress(int(c.getStatus().Metadata.LeaderNodeId)), linkDelay}
+	c.client = router.New(router.Config{Loop: c.scheduler, Sender: sender, Seeds: []string{getAddress(1), getAddress(2)}})
+	var latency time.Duration
+	for range 60 {
+		c.scheduler.Advance(time.Second)
+		startedAt := c.scheduler.Now()
+		c.getTimestamp()
+		latency = c.scheduler.Now() - startedAt
+	}
+	var violation error
+	if latency >= linkDelay {
+		violation = fmt.Errorf("a timestamp still takes %v after a minute, although two nodes have fast links", latency)
+	}
+	knownbug.Expect(t, violation)
+}
