@@ -23,7 +23,7 @@ A bug entry can belong to several topics.
 | Gateway | [gateway](gateway.md), [gateway-throughput](gateway-throughput.md) | `{-gate,json,null}` |
 | Backup and restore | [backup](backup.md), [damaged-input](damaged-input.md) | `{backup,restore}` |
 | Command line and monitoring | [command-line](command-line.md), [monitoring](monitoring.md), [status-accuracy](status-accuracy.md) | `{command,status,ready,exit,signal,demo,txn-trims}` |
-| CPU per transaction | [baseline](baseline.md), [apply-path](apply-path.md), [background-apply](background-apply.md), [cache-misses](cache-misses.md), [client-cpu](client-cpu.md), [thread-wakeups](thread-wakeups.md), [batching-on-demand](batching-on-demand.md), [transport-batching](transport-batching.md), [throughput-limit](throughput-limit.md), [throughput-regressions](throughput-regressions.md), [cost-of-fixes](cost-of-fixes.md) |  |
+| CPU per transaction | [baseline](baseline.md), [apply-path](apply-path.md), [background-apply](background-apply.md), [cache-misses](cache-misses.md), [client-cpu](client-cpu.md), [thread-wakeups](thread-wakeups.md), [batching-on-demand](batching-on-demand.md), [transport-batching](transport-batching.md), [throughput-limit](throughput-limit.md), [throughput-regressions](throughput-regressions.md), [cost-of-fixes](cost-of-fixes.md), [cost-of-version-5](cost-of-version-5.md) |  |
 | Latency | [latency-tail](latency-tail.md), [latency-under-load](latency-under-load.md), [leader-sync](leader-sync.md) |  |
 | Benchmarks | [benchmark-verification](benchmark-verification.md), [benchmark-shapes](benchmark-shapes.md), [queue-peers](queue-peers.md), [one-machine-figures](one-machine-figures.md), [first-version-performance](first-version-performance.md), [fleet](fleet.md), [fleet-capacity](fleet-capacity.md), [fleet-tail](fleet-tail.md) | `{bench,fleet}` |
 | Tests and promises | [simulator](simulator.md), [fault-scenarios](fault-scenarios.md), [invariants](invariants.md), [test-tools](test-tools.md), [test-runs](test-runs.md), [independent-check](independent-check.md), [review-of-replaced-tests](review-of-replaced-tests.md), [independent-check-of-interfaces](independent-check-of-interfaces.md), [documented-promises](documented-promises.md), [check-after-the-last-fixes](check-after-the-last-fixes.md) | `{-test-,simulator,checker,polled-restart}` |

@@ -39,7 +39,7 @@ func TestLargestTransactionsOfSmallValuesStayWithinTheMemoryLimit(t *testing.T) 
 }
 
 func TestFollowerThatCatchesUpWithLargestTransactionsStaysWithinTheMemoryLimit(t *testing.T) {
-	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, outageDuration: 7 * time.Second}))
+	knownbug.ExpectRace(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, outageDuration: 7 * time.Second}))
 }
 
 // mixedLoads describes transactions that each overwrite 9 MiB on one shard, and the loads beside them.

@@ -1,0 +1,12 @@
+# What the fixes since c4ec086 cost
+
+`benchmarks/measure.sh jobqueue --duration 30s` ran alternately on both builds, on an otherwise idle AMD EPYC machine: 3 nodes with 16 shards on 12 CPUs, and the client on 4.
+It is a closed loop with the default worker count, so a longer latency lowers its rate. Every run verified its data, and none had a failed transaction.
+
+| build | txn/s | p50 in ms | p99 in ms | server CPU per txn in µs | data directories in MiB |
+| --- | --- | --- | --- | --- | --- |
+| c4ec086 | 29,383, 31,397, 31,328 | 7.7, 7.3, 7.3 | 16.3, 13.8, 13.6 | 339, 312, 314 | 3,280, 3,566, 3,611 |
+| 68b594d2 | 24,753, 25,265, 24,693 | 8.8, 8.6, 8.8 | 18.2, 17.5, 18.3 | 412, 406, 414 | 4,649, 4,818, 4,672 |
+
+The median rate is 21% lower. [The confirmation of reads](leader-rollback.md#cost) alone cost 27% in a smaller setup, so it is probably most of that.
+The further disk space is probably [the larger ballast](log-in-the-reserve.md). Neither attribution was measured here, and nor was the peak rate with more workers.
