@@ -1,4 +1,4 @@
-# A restored follower elects a lagging leader (narrowed; the rest cannot be fixed)
+# A restored follower elects a lagging leader (narrowed, and open)
 
 **Found by** an independent tester (a model) of suspected bugs, with one node in a QEMU virtual machine.
 

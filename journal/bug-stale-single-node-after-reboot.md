@@ -10,3 +10,6 @@ Inode numbers and creation times survive a block-level snapshot, and change when
 Detection needs state outside the machine, which is what the peers of a replicated cluster are.
 
 **Test.** `TestSingleNodeRefusesStaleCopyAfterAReboot` is an expected failure.
+
+**An independent reading** by a tester (a model) accepts the proof only for the restore of a whole machine. For a restored directory, one fix is left to try: a persistent
+marker on another volume, written lazily after the log's sync, would refuse every copy that is older than its last flush.

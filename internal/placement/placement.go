@@ -36,8 +36,8 @@ func GetReplicaCount(group keyspace.GroupID, nodeCount int) int {
 	return min(shardReplicaCount, nodeCount)
 }
 
-// LimitNodeCount returns nodeCount for GetReplicaCount, or 3 if nodes are enough for 5 replicas, but their zones or hosts
-// can separate 3 replicas and would give one a majority of 5.
+// LimitNodeCount returns nodeCount for GetReplicaCount, or 3 if the zones or hosts of nodes can separate 3 replicas,
+// but a larger group would depend on one that several nodes share.
 func LimitNodeCount(nodeCount int, nodes []*wire.Node) int {
 	countsByZone, countsByHost := make(map[string]int), make(map[string]int)
 	for _, node := range nodes {
@@ -49,7 +49,7 @@ func LimitNodeCount(nodeCount int, nodes []*wire.Node) int {
 		for _, count := range counts {
 			capacity += min(count, metadataReplicaCount/2)
 		}
-		if len(nodes) >= metadataReplicaCount && len(counts) >= shardReplicaCount && capacity < metadataReplicaCount {
+		if len(nodes) > len(counts) && len(counts) >= shardReplicaCount && capacity < metadataReplicaCount {
 			return min(nodeCount, shardReplicaCount)
 		}
 	}

@@ -86,3 +86,15 @@ func TestMetadataGroupKeepsItsSizeBeforeVersion5(t *testing.T) {
 	clusterMap, _ = rebalanceFully(t, clusterMap, nil)
 	require.Len(t, clusterMap.Groups[keyspace.MetadataGroup].NodeIds, 5)
 }
+
+func TestMetadataGroupOnFourRemainingNodesNeedsNoZone(t *testing.T) {
+	for zones, deadIDs := range map[string][]uint32{"aaabbc": {5, 3}, "aabbc": {4}} {
+		clusterMap, health := createMapInZones(zones), map[uint32]Health{}
+		for _, nodeID := range deadIDs {
+			health[nodeID] = Dead
+			clusterMap, _ = rebalanceFully(t, clusterMap, health)
+			require.Len(t, clusterMap.Groups[keyspace.MetadataGroup].NodeIds, 3, "zones %s without node %d", zones, nodeID)
+			requireSeparated(t, clusterMap, getZone)
+		}
+	}
+}
