@@ -98,7 +98,8 @@ func listMutatedKeys(prewrite *wire.PrewriteRequest) (keys [][]byte) {
 	return keys
 }
 
-// measureGrowth returns the bytes that prewrite stores beyond those that it replaces or deletes.
+// measureGrowth returns the bytes that prewrite stores beyond those that it replaces or deletes. It returns 0 if a put meets an
+// undecided lock, whose value may be the one that it replaces: the prewrite stops at that lock, and is measured again afterward.
 func (l *leader) measureGrowth(prewrite *wire.PrewriteRequest) (growth int) {
 	defer l.responses.clearValues()
 	latest := l.responses.addValue()
@@ -106,7 +107,9 @@ func (l *leader) measureGrowth(prewrite *wire.PrewriteRequest) (growth int) {
 		if mutation.Operation != wire.Operation_DELETE {
 			growth += len(mutation.Key) + len(mutation.Value)
 		}
-		if l.readKey(mutation.Key, math.MaxUint64, latest); latest.Found {
+		if undecided := l.readKey(mutation.Key, math.MaxUint64, latest); undecided != nil && mutation.Operation == wire.Operation_PUT {
+			return 0
+		} else if latest.Found {
 			growth -= len(mutation.Key) + len(latest.Value)
 		}
 	}
