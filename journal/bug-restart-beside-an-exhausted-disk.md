@@ -15,6 +15,4 @@ See [the decision](exhausted-voters.md).
 
 **Cost.** Writes are refused between the exhaustion and the demotion. Afterward a group of three needs both other nodes, also for reads.
 
-**Still open in part.** A later rerun of the tester's scenario failed in 3 of 4 runs. In the two that were examined, the full node had no free byte and no ballast, and its storage was blocked.
-It therefore probably counted as a hung disk, which is demoted only after a minute, and the restart came before that. The README's row on restarts before a demotion covers this.
-Why the earlier runs passed is unknown. Left to try: demote a voter as soon as it reports blocked storage.
+**A later rerun** of the tester's scenario failed in 3 of 4 runs, because [the node had no ballast yet](bug-first-second-has-no-ballast.md).

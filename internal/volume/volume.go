@@ -66,8 +66,11 @@ func Open(base vfs.FS, directory string, logger *slog.Logger) (*Volume, error) {
 	if err := v.ballast.discardIfSparse(); err != nil {
 		logger.Warn("cannot replace a ballast that has holes", "error", err)
 	}
-	if err := v.measureSpace(true); err != nil {
-		return nil, err
+	// The first measurement computes the size of the ballast, and the second allocates it before the node's first write.
+	for range 2 {
+		if err := v.measureSpace(true); err != nil {
+			return nil, err
+		}
 	}
 	if v.GetSpace() == nil {
 		logger.Warn("the file system reports no size, so the node keeps no disk reserve", "directory", directory)
