@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"errors"
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,9 +36,15 @@ func TestAbortAfterAnExhaustedDiskExpiresAtTheHorizon(t *testing.T) {
 		return h.expectSent("abort@1")[0].GetAbort()
 	}
 	require.True(t, abortAfterRefusal(wire.ErrorCode_DISK_FULL).ExpiresAtHorizon)
-	var violation error
-	if !abortAfterRefusal(wire.ErrorCode_OVERLOADED).ExpiresAtHorizon { // The answer of a leader at diskspace.Exhausted.
-		violation = errors.New("the abort record of a write that an exhausted disk has refused stays for the outcome retention")
-	}
-	knownbug.Expect(t, violation)
+	require.True(t, abortAfterRefusal(wire.ErrorCode_OVERLOADED).ExpiresAtHorizon, "the answer of a leader at diskspace.Exhausted")
+}
+
+// A caller times out while a full disk paces its prewrite.
+func TestAbortAfterATimeoutExpiresAtTheHorizon(t *testing.T) {
+	h := newHarness(t)
+	_, task := h.commit(h.put(h.begin(Options{}), key1, key2))
+	h.skipSent()
+	h.answer(preparedResponse, "prewrite@1")
+	task.Cancel(context.DeadlineExceeded)
+	require.True(t, h.expectSent("abort@1")[0].GetAbort().ExpiresAtHorizon)
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 
@@ -23,7 +24,8 @@ func (m *commit) getDigest() uint64 { return m.participants[0].body.Prewrite.Dig
 // newCommitAbortRequest returns the Abort of a commit that has failed with cause.
 func (m *commit) newCommitAbortRequest(cause error) *wire.Request {
 	request := m.newAbortRequest(m.prepared.ID, m.prepared.Participants)
-	request.GetAbort().ExpiresAtHorizon = errors.Is(cause, ErrDiskFull)
+	// A disk that is short of space causes these without limit. No record is needed below the horizon, where its absence proves the abort.
+	request.GetAbort().ExpiresAtHorizon = errors.Is(cause, ErrDiskFull) || errors.Is(cause, ErrOverloaded) || errors.Is(cause, context.DeadlineExceeded)
 	if failure := findValueFailure(cause); failure != nil {
 		request.GetAbort().Reason = &wire.AbortReason{Digest: m.getDigest(), Key: bytes.Clone(failure.Key), IsAdd: failure.Code == wire.ErrorCode_NOT_INTEGER}
 	}

@@ -34,7 +34,7 @@ func TestAbortReasonDecidesTheErrorOfAResumedCommit(t *testing.T) {
 	}
 }
 
-func TestOnlyTheAbortAfterAFullDiskExpiresAtTheHorizon(t *testing.T) {
+func TestAbortAfterAConflictOutlastsTheHorizon(t *testing.T) {
 	for code, expected := range map[wire.ErrorCode]bool{wire.ErrorCode_DISK_FULL: true, wire.ErrorCode_CONFLICT: false} {
 		h := newHarness(t)
 		txn := h.put(h.begin(Options{}), key1)
