@@ -107,10 +107,14 @@ func (l *leader) measureGrowth(prewrite *wire.PrewriteRequest) (growth int) {
 		if mutation.Operation != wire.Operation_DELETE {
 			growth += len(mutation.Key) + len(mutation.Value)
 		}
-		if undecided := l.readKey(mutation.Key, math.MaxUint64, latest); undecided != nil && mutation.Operation == wire.Operation_PUT {
+		switch undecided := l.readKey(mutation.Key, math.MaxUint64, latest); {
+		case undecided != nil && mutation.Operation == wire.Operation_PUT:
 			return 0
-		} else if latest.Found {
+		case latest.Found:
 			growth -= len(mutation.Key) + len(latest.Value)
+		case undecided != nil && mutation.Operation == wire.Operation_ADD:
+			// Adds share a lock, and the first was admitted with the key. At any other lock, the prewrite stops.
+			growth -= len(mutation.Key) + len(mutation.Value)
 		}
 	}
 	return growth
