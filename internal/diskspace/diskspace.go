@@ -24,6 +24,8 @@ const (
 	minFreeBytes = 16 * mebibyte
 	// temporaryMargin is what a compaction or a snapshot leaves to the log. Both free space when they end.
 	temporaryMargin = 6 * mebibyte
+	// logMargin covers the part of the ballast that only a start may use, and the records that are not yet measured.
+	logMargin = 4 * mebibyte
 
 	maxSmallCheckpointSize = 64 << 10
 	maxWorkingBallast      = 1 << 30
@@ -88,6 +90,11 @@ func GetGrowthAllowance(maxKeySize int) uint32 { return uint32(4 * (maxKeySize +
 // HasRoomFor reports whether a compaction or a snapshot may write size more bytes.
 func HasRoomFor(space *wire.DiskSpace, size int64) bool {
 	return GetFreeBytes(space)-size >= temporaryMargin
+}
+
+// HasRoomForLog reports whether the log can take size more bytes without a write that waits for space.
+func HasRoomForLog(space *wire.DiskSpace, size int64) bool {
+	return GetFreeBytes(space)-size >= logMargin
 }
 
 // HasRoomForCheckpoint reports whether a checkpoint of size bytes may start beside others of pendingSize bytes. One that

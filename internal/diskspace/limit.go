@@ -37,10 +37,11 @@ func (d ReplicaDisk) GetWriteTime(size int) time.Duration {
 	return time.Duration(float64(size) * float64(max(d.ReplicaCount, 1)) / nodeRate * float64(time.Second))
 }
 
-// HasQuorumAboveReserve reports whether a shard of memberCount replicas can continue on those of disks that are above
-// their reserve. An exhausted replica then counts as failed, so that one node's disk cannot stop the shard.
-func HasQuorumAboveReserve(disks []ReplicaDisk, memberCount int) bool {
-	return hasQuorumAbove(Full, disks, memberCount)
+// HasFailed reports whether a shard of memberCount replicas should continue without the one on space, so that one node's disk
+// cannot stop it. Beside full disks, an exhausted replica stays while its log has room, because the entries free its space.
+func HasFailed(space *wire.DiskSpace, disks []ReplicaDisk, memberCount int) bool {
+	return GetLevel(space) == Exhausted && hasQuorumAbove(Full, disks, memberCount) ||
+		!HasRoomForLog(space, 0) && hasQuorumAbove(Exhausted, disks, memberCount)
 }
 
 func hasQuorumAbove(level Level, disks []ReplicaDisk, memberCount int) bool {
@@ -56,7 +57,7 @@ func hasQuorumAbove(level Level, disks []ReplicaDisk, memberCount int) bool {
 // FindLimitingDisk returns the disk that decides the admission to a shard of memberCount replicas, of which disks are
 // reachable. It returns the zero value if none restricts it.
 func FindLimitingDisk(disks []ReplicaDisk, memberCount int) (limiting ReplicaDisk) {
-	toleratesFailure := HasQuorumAboveReserve(disks, memberCount)
+	toleratesFailure := hasQuorumAbove(Full, disks, memberCount)
 	for _, disk := range disks {
 		level := GetLevel(disk.Space)
 		// A replica that cannot even compact gains nothing from a pause, and needs the others to delete data.

@@ -23,7 +23,7 @@ type DiskObserver interface {
 // groupDisks is what a replica derives from the disks of its group at each tick.
 type groupDisks struct {
 	limiting diskspace.ReplicaDisk
-	// failedNodeIDs have an exhausted disk beside a majority that is above its reserve. The leader demotes their voters.
+	// failedNodeIDs have a disk for which diskspace.HasFailed holds. The leader demotes their voters.
 	failedNodeIDs []uint32
 	nextWarningAt time.Duration
 }
@@ -33,11 +33,14 @@ func (r *replica) hasFailedDisk(id uint64) bool {
 	return slices.Contains(r.disks.failedNodeIDs, keyspace.GetNodeID(id))
 }
 
-// refusesAppends reports whether further entries would needlessly block the node in a write, after which it could not even
-// install a smaller snapshot. A voter never refuses, since only the leader knows whether the other voters can commit.
+// refusesAppend reports whether the entries of message would needlessly block the node in a write, after which it could
+// not even install a smaller snapshot. A voter never refuses, since only the leader knows whether the other voters can commit.
 // Nor does the metadata group, which stays small, and without whose watermarks no space is freed.
-func (r *replica) refusesAppends() bool {
-	return r.hasFailedDisk(r.id) && r.isLearner(r.id) && r.group != keyspace.MetadataGroup
+func (r *replica) refusesAppend(message *wire.RaftMessage) bool {
+	if len(message.Entries) == 0 || !r.isLearner(r.id) || r.group == keyspace.MetadataGroup {
+		return false
+	}
+	return r.hasFailedDisk(r.id) || !diskspace.HasRoomForLog(r.worker.config.GetDiskSpace(), int64(message.SizeVT()))
 }
 
 // requiresDisk reports whether the replica on nodeID leads, is needed for a commit, or may still be demoted.
@@ -75,7 +78,7 @@ func (r *replica) tickDisks() {
 	r.disks.limiting = diskspace.FindLimitingDisk(disks, len(nodeIDs))
 	r.disks.failedNodeIDs = nil
 	for _, disk := range disks {
-		if diskspace.GetLevel(disk.Space) == diskspace.Exhausted && diskspace.HasQuorumAboveReserve(disks, len(nodeIDs)) {
+		if diskspace.HasFailed(disk.Space, disks, len(nodeIDs)) {
 			r.disks.failedNodeIDs = append(r.disks.failedNodeIDs, disk.NodeID)
 		}
 	}

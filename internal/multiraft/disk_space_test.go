@@ -1,14 +1,12 @@
 package multiraft
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -87,9 +85,7 @@ func TestFollowerBesideFullPeersAppendsNoMoreThanItsFreeSpace(t *testing.T) {
 	c.write(1, 1000)
 	c.start(3)
 	c.Advance(5 * time.Second)
-	var violation error
-	if appendedBytes := getLogEnd() - logEnd; appendedBytes > freeBytes {
-		violation = fmt.Errorf("the follower appended %d bytes with %d bytes of free space", appendedBytes, freeBytes)
-	}
-	knownbug.Expect(t, violation)
+	require.LessOrEqual(t, getLogEnd()-logEnd, int64(freeBytes))
+	c.setFreeSpace(testReserveBytes/2, testReserveBytes/2, testReserveBytes/2)
+	c.waitUntilConverged()
 }

@@ -182,7 +182,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage) {
 		r.receiveSnapshotChunk(message)
 	case message.Type == wire.RaftMessageType_RAFT_TIMEOUT_NOW:
 		r.acceptTransfer(message)
-	case r.isWaitingForAppendBudget(), r.refusesAppends() && len(message.Entries) > 0:
+	case r.isWaitingForAppendBudget(), r.refusesAppend(message):
 	default:
 		r.droppedAppendSize = 0
 		if r.resolveFork(message) {
