@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -58,20 +56,15 @@ get prints one line: the value, quoted if it is not printable, or an empty line 
 	return command
 }
 
-// readResult is the result of one operationGet.
-type readResult struct {
-	key, value []byte
-	found      bool
-}
-
 // commitOperations commits operations as one transaction and prints the reads of the attempt that
 // committed.
 func commitOperations(command *cobra.Command, flags *requestFlags, encoding encoding, operations []operation) error {
-	var reads []readResult
+	output := &txnOutput{encoding: encoding, isJSON: flags.json}
+	defer output.discardReads()
 	err := flags.withClient(command.Context(), func(ctx context.Context, client *primakv.Client) error {
-		return client.Update(ctx, func(txn *primakv.Txn) (err error) {
-			reads, err = applyOperations(ctx, txn, operations)
-			return err
+		return client.Update(ctx, func(txn *primakv.Txn) error {
+			output.discardReads()
+			return applyOperations(ctx, txn, operations, output)
 		})
 	})
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
@@ -80,28 +73,18 @@ func commitOperations(command *cobra.Command, flags *requestFlags, encoding enco
 	if err != nil {
 		return err
 	}
-	if flags.json {
-		return writeCommitJSON(command.OutOrStdout(), encoding, reads)
-	}
-	output := bufio.NewWriter(command.OutOrStdout())
-	for _, read := range reads {
-		if read.found {
-			fmt.Fprint(output, encoding.format(read.value))
-		}
-		fmt.Fprintln(output)
-	}
-	return output.Flush()
+	return output.writeCommit(command.OutOrStdout())
 }
 
-func applyOperations(ctx context.Context, txn *primakv.Txn, operations []operation) ([]readResult, error) {
-	var reads []readResult
+func applyOperations(ctx context.Context, txn *primakv.Txn, operations []operation, output *txnOutput) error {
 	for _, operation := range operations {
 		var err error
 		switch operation.kind {
 		case operationGet:
 			var value []byte
-			value, err = txn.Get(ctx, operation.key)
-			reads = append(reads, readResult{key: operation.key, value: value, found: err == nil})
+			if value, err = txn.Get(ctx, operation.key); err == nil || errors.Is(err, primakv.ErrNotFound) {
+				err = output.addRead(operation.key, value, err == nil)
+			}
 		case operationPut:
 			err = txn.Put(operation.key, operation.value)
 		case operationAdd:
@@ -114,30 +97,11 @@ func applyOperations(ctx context.Context, txn *primakv.Txn, operations []operati
 			err = txn.DeleteIf(operation.key, operation.expected)
 		}
 		if errors.Is(err, primakv.ErrInvalidArgument) {
-			return nil, usageError{err}
+			return usageError{err}
 		}
 		if err != nil && !errors.Is(err, primakv.ErrNotFound) {
-			return nil, err
+			return err
 		}
 	}
-	return reads, nil
-}
-
-func writeCommitJSON(output io.Writer, encoding encoding, reads []readResult) error {
-	type readJSON struct {
-		entryJSON
-		Found bool `json:"found"`
-	}
-	result := struct {
-		Committed bool       `json:"committed"`
-		Reads     []readJSON `json:"reads,omitempty"`
-	}{Committed: true}
-	for _, read := range reads {
-		entry := encoding.newKeyJSON(read.key)
-		if read.found {
-			entry = encoding.newEntryJSON(read.key, read.value)
-		}
-		result.Reads = append(result.Reads, readJSON{entry, read.found})
-	}
-	return writeJSON(output, result)
+	return nil
 }
