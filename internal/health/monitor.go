@@ -13,6 +13,7 @@ package health
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type Config struct {
 	Sender    rpc.BacklogCounter // It may be nil.
 	// GetDiskSpace returns what the probes report of the local node. It may be nil.
 	GetDiskSpace func() *wire.DiskSpace
+	// LockMemoryLimit is wire.HealthProbe.LockMemoryLimit.
+	LockMemoryLimit int64
 	Dependencies
 }
 
@@ -72,14 +75,15 @@ type Monitor struct {
 
 // assessment is the immutable result of one tick.
 type assessment struct {
-	own                *wire.NodeHealth
-	conditions         map[uint32]wire.HealthCondition // By node ID.
-	roundTrips         map[uint32]time.Duration        // By the node ID of each reachable peer.
-	diskSpaces         map[uint32]*wire.DiskSpace      // By the node ID of each peer that has answered within windowLength ticks.
-	leastDiskSpace     *wire.DiskSpace
-	silentTicks        map[uint32]int // By the node ID of each unreachable peer.
-	peersWithoutOracle []uint32
-	isStorageHung      bool
+	own                  *wire.NodeHealth
+	conditions           map[uint32]wire.HealthCondition // By node ID.
+	roundTrips           map[uint32]time.Duration        // By the node ID of each reachable peer.
+	diskSpaces           map[uint32]*wire.DiskSpace      // By the node ID of each peer that has answered within windowLength ticks.
+	leastDiskSpace       *wire.DiskSpace
+	leastLockMemoryLimit int64          // 0 if no peer has reported one.
+	silentTicks          map[uint32]int // By the node ID of each unreachable peer.
+	peersWithoutOracle   []uint32
+	isStorageHung        bool
 }
 
 // nodeDelays holds the delays of one node by cause.
@@ -148,6 +152,12 @@ func (m *Monitor) GetPeerDiskSpace(nodeID uint32) *wire.DiskSpace {
 // shards admit no prewrite or continue without them. It may be called from any goroutine.
 func (m *Monitor) GetLeastPeerDiskSpace() *wire.DiskSpace { return m.assessment.Load().leastDiskSpace }
 
+// GetLeastPeerLockMemoryLimit returns the lowest Config.LockMemoryLimit that a peer has reported, or math.MaxInt64. It includes
+// the peers that are down, which will apply the same entries. It may be called from any goroutine.
+func (m *Monitor) GetLeastPeerLockMemoryLimit() int64 {
+	return cmp.Or(m.assessment.Load().leastLockMemoryLimit, math.MaxInt64)
+}
+
 // GetSilentTicks returns the ticks since an unreachable peer last answered, and 0 for any other nodeID. It may be called from any goroutine.
 func (m *Monitor) GetSilentTicks(nodeID uint32) int { return m.assessment.Load().silentTicks[nodeID] }
 
@@ -180,6 +190,9 @@ func (m *Monitor) Tick() {
 			if diskspace.GetLevel(space) < diskspace.Exhausted && diskspace.GetFreeBytes(space) < diskspace.GetFreeBytes(next.leastDiskSpace) {
 				next.leastDiskSpace = space
 			}
+		}
+		if limit := p.report.GetLockMemoryLimit(); limit > 0 {
+			next.leastLockMemoryLimit = min(cmp.Or(next.leastLockMemoryLimit, limit), limit)
 		}
 		if p.report.GetLacksOracle() {
 			next.peersWithoutOracle = append(next.peersWithoutOracle, p.nodeID)

@@ -74,7 +74,7 @@ func (m *Monitor) makeProbe(sentAt time.Duration) *wire.HealthProbe {
 	}
 	probe := &wire.HealthProbe{
 		SentAtNs: int64(sentAt), RunId: m.runID, Condition: m.GetHealth().Condition,
-		IsWriting: m.isWriting, IsLeading: m.isLeading, LacksOracle: m.lacksOracle,
+		IsWriting: m.isWriting, IsLeading: m.isLeading, LacksOracle: m.lacksOracle, LockMemoryLimit: m.config.LockMemoryLimit,
 		IsDelayedByLoad: m.linkLoad.delaysRoundTrips, WasLinkSaturated: m.linkLoad.remainingMemoryTicks > 0,
 	}
 	if m.config.GetDiskSpace != nil {

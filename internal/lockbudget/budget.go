@@ -38,6 +38,8 @@ type Budget struct {
 	// GetDiskLimit returns the bytes to which free disk space lowers limit for new prewrites. It may be replaced before the
 	// first use. A waiter needs no wakeup when it rises, because it waits only while there is a reservation to release.
 	GetDiskLimit func() int64
+	// GetPeerMemoryLimit is the same for the lowest limit of the nodes that replicate the locks, since they can refuse none.
+	GetPeerMemoryLimit func() int64
 
 	limit         int64
 	smallUsage    atomic.Int64
@@ -92,10 +94,13 @@ func New(limit int64) *Budget {
 		limit: limit, usageByTxn: txnUsages{}, txnUsagesByShare: map[Share]txnUsages{},
 		smallUsageByShare: map[Share]int64{}, largeUsageByShare: map[Share]int64{},
 		shareGrants: map[keyspace.Timestamp]*Reservation{}, GetDiskLimit: func() int64 { return limit },
+		GetPeerMemoryLimit: func() int64 { return limit },
 	}
 }
 
-func (b *Budget) getLimit() int64 { return min(b.limit, b.GetDiskLimit()) }
+func (b *Budget) getMemoryLimit() int64 { return min(b.limit, b.GetPeerMemoryLimit()) }
+
+func (b *Budget) getLimit() int64 { return min(b.getMemoryLimit(), b.GetDiskLimit()) }
 
 // AddSmallUsage adds deltas, in bytes and possibly negative, to the locks of small prewrites.
 func (b *Budget) AddSmallUsage(deltas map[Share]int) {

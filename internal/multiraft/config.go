@@ -41,6 +41,8 @@ type Config struct {
 	// IsShortOfMemory is the node's part of Replica.HasFollowerShortOfMemory. It is called on all loops, and may be nil.
 	// ignoredSize is a sum of results of LockHolder.MeasureLockMemory, which must not count.
 	IsShortOfMemory func(ignoredSize int64) bool
+	// LockMemoryLimit is what the node contributes to Host.GetLeastPeerLockMemoryLimit of its peers, in bytes, or 0.
+	LockMemoryLimit int64
 	// GetDiskSpace returns the immutable latest measurement of the local disk. It is called on all loops, and may be nil.
 	GetDiskSpace func() *wire.DiskSpace
 	Logger       *slog.Logger

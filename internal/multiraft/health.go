@@ -19,7 +19,7 @@ func (h *Host) newHealthMonitor() *health.Monitor {
 	backlogCounter, _ := h.config.Sender.(rpc.BacklogCounter) // A simulated network has no backlog.
 	return health.NewMonitor(health.Config{
 		NodeID: h.config.NodeID, Loop: h.config.Loops[0], Interval: h.config.Timing.HeartbeatInterval, Logger: h.config.Logger,
-		Dependencies: h.config.Dependencies, Sender: backlogCounter, GetDiskSpace: h.config.GetDiskSpace,
+		Dependencies: h.config.Dependencies, Sender: backlogCounter, GetDiskSpace: h.config.GetDiskSpace, LockMemoryLimit: h.config.LockMemoryLimit,
 		SendProbe: func(nodeID uint32, probe *wire.HealthProbe) {
 			h.workers[0].send(&wire.RaftMessage{
 				Group: keyspace.MetadataGroup, From: keyspace.MakeReplicaID(0, h.config.NodeID), To: keyspace.MakeReplicaID(0, nodeID), Probe: probe,

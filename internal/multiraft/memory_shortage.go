@@ -3,7 +3,11 @@ package multiraft
 import "slices"
 
 // A follower cannot refuse an entry, and its node may have less memory than the leader's, or follow many leaders.
-// It reports a shortage in its responses, so that the leader's state machine can refuse new work.
+// Its probes carry its budget, by which the leader admits work. It also reports a shortage in its responses,
+// so that the leader's state machine can refuse new work.
+
+// GetLeastPeerLockMemoryLimit returns the result of health.Monitor.GetLeastPeerLockMemoryLimit. It may be called from any goroutine.
+func (h *Host) GetLeastPeerLockMemoryLimit() int64 { return h.health.GetLeastPeerLockMemoryLimit() }
 
 // HasFollowerShortOfMemory implements Replica. A follower that has stopped responding does not count.
 func (r *replica) HasFollowerShortOfMemory() bool {

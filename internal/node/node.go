@@ -133,6 +133,7 @@ func newNode(config Config) *Node {
 	n.signer.SetKey(config.ProofKey)
 	n.shardBudgets = shard.NewBudgets(cmp.Or(config.ShardMemoryLimit, shard.DefaultMemoryLimit))
 	n.shardBudgets.SetDiskLimit(n.getLockDiskLimit)
+	n.shardBudgets.SetPeerMemoryLimit(n.getPeerLockMemoryLimit)
 	n.addDelegateWorker()
 	n.loop, n.router = n.workers[0].loop, n.workers[0].router
 	n.throttle = loadcontrol.NewThrottle(n.loop)
@@ -167,7 +168,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
-		IsCampaignDeferred: n.isCampaignDeferred, SecondMarker: secondMarker,
+		IsCampaignDeferred: n.isCampaignDeferred, SecondMarker: secondMarker, LockMemoryLimit: n.config.ShardMemoryLimit,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,
@@ -228,6 +229,14 @@ func (n *Node) GetStatus() Status {
 	status := *n.status.Load()
 	status.IsReady = status.IsReady && !n.isShuttingDown.Load()
 	return status
+}
+
+// getPeerLockMemoryLimit returns the bytes of locks for which each peer of this node has memory.
+func (n *Node) getPeerLockMemoryLimit() int64 {
+	if host := n.host.Load(); host != nil {
+		return host.GetLeastPeerLockMemoryLimit()
+	}
+	return math.MaxInt64
 }
 
 // GetVersionMemory returns the bytes that recent versions use, and their limit.

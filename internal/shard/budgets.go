@@ -35,6 +35,9 @@ func NewBudgets(limit int64) *Budgets {
 // SetDiskLimit sets lockbudget.Budget.GetDiskLimit. It must precede the first use of b.
 func (b *Budgets) SetDiskLimit(getLimit func() int64) { b.locks.GetDiskLimit = getLimit }
 
+// SetPeerMemoryLimit sets lockbudget.Budget.GetPeerMemoryLimit. It must precede the first use of b.
+func (b *Budgets) SetPeerMemoryLimit(getLimit func() int64) { b.locks.GetPeerMemoryLimit = getLimit }
+
 // IsShortOfMemory reports that the leaders on other nodes should refuse large prewrites for the replicas on this one.
 // ignoredSize is a sum of results of Shard.MeasureLockMemory.
 func (b *Budgets) IsShortOfMemory(ignoredSize int64) bool { return b.locks.IsOverfull(ignoredSize) }

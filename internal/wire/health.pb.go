@@ -320,10 +320,12 @@ type HealthProbe struct {
 	// It has had backlogs for several peers within the last minute.
 	WasLinkSaturated bool `protobuf:"varint,21,opt,name=was_link_saturated,json=wasLinkSaturated,proto3" json:"was_link_saturated,omitempty"`
 	// It receives nothing on the connection that it has dialed to the recipient, although an answer is overdue.
-	IsConnectionSilent bool       `protobuf:"varint,22,opt,name=is_connection_silent,json=isConnectionSilent,proto3" json:"is_connection_silent,omitempty"`
-	Disk               *DiskSpace `protobuf:"bytes,95,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	IsConnectionSilent bool `protobuf:"varint,22,opt,name=is_connection_silent,json=isConnectionSilent,proto3" json:"is_connection_silent,omitempty"`
+	// Its budget for the locks of small prewrites, and for those of large ones, in bytes. 0 if it is unknown.
+	LockMemoryLimit int64      `protobuf:"varint,30,opt,name=lock_memory_limit,json=lockMemoryLimit,proto3" json:"lock_memory_limit,omitempty"`
+	Disk            *DiskSpace `protobuf:"bytes,95,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HealthProbe) Reset() {
@@ -433,6 +435,13 @@ func (x *HealthProbe) GetIsConnectionSilent() bool {
 	return false
 }
 
+func (x *HealthProbe) GetLockMemoryLimit() int64 {
+	if x != nil {
+		return x.LockMemoryLimit
+	}
+	return 0
+}
+
 func (x *HealthProbe) GetDisk() *DiskSpace {
 	if x != nil {
 		return x.Disk
@@ -458,7 +467,7 @@ const file_wire_health_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12#\n" +
 	"\rreserve_bytes\x18\x03 \x01(\x03R\freserveBytes\x12#\n" +
-	"\rdamaged_bytes\x18\x04 \x01(\x03R\fdamagedBytes\"\xe1\x03\n" +
+	"\rdamaged_bytes\x18\x04 \x01(\x03R\fdamagedBytes\"\x8d\x04\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +
@@ -474,7 +483,8 @@ const file_wire_health_proto_rawDesc = "" +
 	"\flacks_oracle\x18\b \x01(\bR\vlacksOracle\x12+\n" +
 	"\x12is_delayed_by_load\x18\x14 \x01(\bR\x0fisDelayedByLoad\x12,\n" +
 	"\x12was_link_saturated\x18\x15 \x01(\bR\x10wasLinkSaturated\x120\n" +
-	"\x14is_connection_silent\x18\x16 \x01(\bR\x12isConnectionSilent\x12+\n" +
+	"\x14is_connection_silent\x18\x16 \x01(\bR\x12isConnectionSilent\x12*\n" +
+	"\x11lock_memory_limit\x18\x1e \x01(\x03R\x0flockMemoryLimit\x12+\n" +
 	"\x04disk\x18_ \x01(\v2\x17.primakv.wire.DiskSpaceR\x04disk*^\n" +
 	"\x0fHealthCondition\x12\x11\n" +
 	"\rHEALTH_NORMAL\x10\x00\x12\x13\n" +

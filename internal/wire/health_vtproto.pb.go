@@ -77,6 +77,7 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.IsDelayedByLoad = m.IsDelayedByLoad
 	r.WasLinkSaturated = m.WasLinkSaturated
 	r.IsConnectionSilent = m.IsConnectionSilent
+	r.LockMemoryLimit = m.LockMemoryLimit
 	r.Disk = m.Disk.CloneVT()
 	if rhs := m.PeakDelaysNs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -248,6 +249,13 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xfa
+	}
+	if m.LockMemoryLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockMemoryLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsConnectionSilent {
 		i--
@@ -455,6 +463,9 @@ func (m *HealthProbe) SizeVT() (n int) {
 	}
 	if m.IsConnectionSilent {
 		n += 3
+	}
+	if m.LockMemoryLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockMemoryLimit))
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -1043,6 +1054,25 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConnectionSilent = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockMemoryLimit", wireType)
+			}
+			m.LockMemoryLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockMemoryLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
@@ -1684,6 +1714,25 @@ func (m *HealthProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsConnectionSilent = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockMemoryLimit", wireType)
+			}
+			m.LockMemoryLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockMemoryLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 95:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

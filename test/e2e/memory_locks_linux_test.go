@@ -64,7 +64,7 @@ func TestLocksOfManyKeysStayWithinTheLowerLimitOfAFollower(t *testing.T) {
 		"--join", strings.Join(cluster.Endpoints(), ","), fmt.Sprintf("--memory-limit=%dMiB", server.MinMemoryLimit>>20))
 	waitForStatus(t, cli, "is healthy")
 	commitAfterConcurrentPrepares(t, openClient(t, cluster.Endpoints()), 12, keyspace.MaxTxnKeys)
-	knownbug.ExpectRace(t, checkProcessMemory(t, follower.PID(), server.MinMemoryLimit))
+	require.NoError(t, checkProcessMemory(t, follower.PID(), server.MinMemoryLimit))
 }
 
 func TestCrossShardUpdatesOfManyKeysStayWithinTheMemoryLimit(t *testing.T) {
