@@ -101,12 +101,12 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 		segments:         s.cache.freeze(),
 		extraBytes:       extraBytes,
 	}
-	manifest := s.encodeManifest()
+	writeManifest := s.beginManifest(state)
 
 	write = func(batch engine.Batch) {
 		batch.Reserve(estimatedSize + items.estimateBaseBytes())
 		items.write(batch)
-		manifestKey.Set(batch, append(manifest, state...))
+		writeManifest(batch)
 		lockValues.write(batch)
 		primary.write(batch)
 		secondary.write(batch)
@@ -134,8 +134,8 @@ func (s *Store) setPostponedBytes(size int) {
 	s.postponedBytes = size
 }
 
-func (s *Store) encodeManifest() []byte {
-	manifest := appendUvarints([]byte{formatVersion}, s.checkpointCount, s.safePoint, s.maxCommitTS)
+func (s *Store) encodeManifest(version byte) []byte {
+	manifest := appendUvarints([]byte{version}, s.checkpointCount, s.safePoint, s.maxCommitTS)
 	manifest = s.undo.appendManifest(manifest)
 	manifest = s.primaryOutcomes.appendManifest(manifest)
 	return s.secondaryOutcomes.appendManifest(manifest)
@@ -172,14 +172,18 @@ func (s *Store) restoreManifest() (state []byte, found bool) {
 		return nil, false
 	}
 	input := decoder(manifest)
-	if version := input.readByte(); version != formatVersion {
-		panic(fmt.Sprintf("mvcc: the stored format version is %d, but this build reads only version %d", version, formatVersion))
+	version := input.readByte()
+	if version != formatVersion && version != splitFormatVersion {
+		panic(fmt.Sprintf("mvcc: the stored format version is %d, but this build reads only versions %d and %d", version, formatVersion, splitFormatVersion))
 	}
 	s.checkpointCount, s.safePoint, s.maxCommitTS = input.readUvarint(), input.readUvarint(), input.readUvarint()
 	s.maxUncachedTS = s.maxCommitTS
 	s.undo.restoreManifest(&input)
 	s.primaryOutcomes.restoreManifest(&input)
 	s.secondaryOutcomes.restoreManifest(&input)
+	if version == splitFormatVersion {
+		return s.restoreStateParts(int(input.readUvarint())), true
+	}
 	return input, true
 }
 

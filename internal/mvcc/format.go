@@ -7,8 +7,12 @@ import (
 	"github.com/primakv/primakv/internal/engine"
 )
 
-// formatVersion is the first byte of the manifest and covers all keys of the space.
-const formatVersion = 1
+// The first byte of the manifest, which covers all keys of the space.
+const (
+	formatVersion = 1
+	// splitFormatVersion differs in that the manifest ends with the number of parts of the caller's state.
+	splitFormatVersion = 2
+)
 
 // The first byte of each engine key. Integers in keys are big-endian. See also exportedPrefixes.
 const (
@@ -18,7 +22,7 @@ const (
 	deferredPrefix     = 'c' // + checkpoint, index: a block of dirty items that the checkpoint did not write back.
 	dataPrefix         = 'd' // + key: a keyState.
 	lockValuePrefix    = 'l' // + start timestamp, index: a value of an undecided transaction.
-	manifestPrefix     = 'm' // The counters of the store and the caller's state.
+	manifestPrefix     = 'm' // The counters of the store and the caller's state. + index: a part of that state.
 	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.
 	primaryOutcomePrefix   = 'o'
 	secondaryOutcomePrefix = 'q'

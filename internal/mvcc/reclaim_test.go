@@ -90,7 +90,7 @@ func TestManifestStaysSmallWithPinnedSafePoint(t *testing.T) {
 		store.Put(formatKey(0), encodeCounter(index), Timestamp(index))
 		runCheckpoint(store)
 	}
-	require.Less(t, len(store.encodeManifest()), 2<<10)
+	require.Less(t, len(store.encodeManifest(formatVersion)), 2<<10)
 
 	const safePoint = checkpointCount / 2
 	store.SetSafePoint(safePoint)

@@ -50,6 +50,8 @@ type Store struct {
 	lockValues           lockValueChanges
 	checkpointBytes      int64 // The estimated size of the checkpoint in progress, or 0.
 	isCheckpointing      bool
+	allowsStateParts     bool
+	statePartCount       int            // Of the last checkpoint that has begun.
 	lastDeferral         deferralPolicy // Of the last checkpoint that has ended.
 	unreadableBytes      int            // Likewise. See itemWriter.
 	postponedBytes       int            // Likewise.

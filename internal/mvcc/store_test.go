@@ -34,9 +34,9 @@ func TestOpenDistinguishesEmptyStateFromNone(t *testing.T) {
 func TestOpenRefusesUnknownFormat(t *testing.T) {
 	space := newCountingSpace()
 	batch := space.NewBatch()
-	batch.Set(makeKey(manifestPrefix), []byte{formatVersion + 1})
+	batch.Set(makeKey(manifestPrefix), []byte{splitFormatVersion + 1})
 	batch.Commit()
-	require.PanicsWithValue(t, "mvcc: the stored format version is 2, but this build reads only version 1", func() {
+	require.PanicsWithValue(t, "mvcc: the stored format version is 3, but this build reads only versions 1 and 2", func() {
 		Open(space, NewBudget(ampleLimit))
 	})
 }

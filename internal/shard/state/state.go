@@ -78,6 +78,9 @@ func (s *State[A]) BeginCheckpoint(reads *wire.RegisteredReads) (write func(engi
 	if err != nil {
 		panic(fmt.Errorf("shard %d: encode checkpoint: %w", s.config.Group, err))
 	}
+	if s.ClusterVersion() >= clusterversion.Version5 {
+		s.store.AllowStateParts()
+	}
 	write, endStore := s.store.BeginCheckpoint(encoded)
 	return write, func() {
 		endStore()
