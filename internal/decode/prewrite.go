@@ -1,6 +1,9 @@
 package decode
 
 import (
+	"unique"
+	"unsafe"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/primakv/primakv/internal/wire"
@@ -25,6 +28,22 @@ type Prewrite struct {
 	mutationPointers [InlineMutationCount]*wire.Mutation
 	mutations        [InlineMutationCount]wire.Mutation
 	participants     [8]uint32
+	// sharedParticipants keeps the list that CopyFrom has interned available to the other shards' copies.
+	sharedParticipants unique.Handle[string]
+}
+
+// minSharedParticipantCount is the length from which the shards of a node share one list of participants. The memory
+// of a transaction would otherwise grow with the square of their number.
+const minSharedParticipantCount = 64
+
+// copyParticipants returns a read-only copy of participants.
+func (p *Prewrite) copyParticipants(participants []uint32) []uint32 {
+	if len(participants) < minSharedParticipantCount {
+		return append(p.participants[:0], participants...)
+	}
+	// unique.Make clones its argument, and an allocation of that size is aligned for uint32.
+	p.sharedParticipants = unique.Make(unsafe.String((*byte)(unsafe.Pointer(&participants[0])), len(participants)*int(unsafe.Sizeof(participants[0]))))
+	return unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.StringData(p.sharedParticipants.Value()))), len(participants))
 }
 
 // CopyFrom sets p, which is empty, to source. They share no memory, so p does not retain the frame or the
@@ -44,7 +63,7 @@ func (p *Prewrite) CopyFrom(source *wire.PrewriteRequest, omittedIndexes ...uint
 		return buffer[len(buffer)-len(data) : len(buffer) : len(buffer)]
 	}
 	p.PrewriteRequest = wire.PrewriteRequest{
-		StartTs: source.StartTs, Primary: copyBytes(source.Primary), Participants: append(p.participants[:0], source.Participants...),
+		StartTs: source.StartTs, Primary: copyBytes(source.Primary), Participants: p.copyParticipants(source.Participants),
 		Digest: source.Digest, TtlMs: source.TtlMs, Priority: source.Priority, OnePhase: source.OnePhase, FailFast: source.FailFast,
 		ProofSecret: source.ProofSecret, GrowthAllowance: source.GrowthAllowance, ReadSetDigest: source.ReadSetDigest, RestoreLoad: source.RestoreLoad,
 	}

@@ -4,8 +4,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// leaderCacheSize bounds the applied entries that a leader caches for its slower followers.
-const leaderCacheSize = 128 << 10
+// These bound the applied entries that a leader caches for its slower followers, and those of all leaders as a fraction of Config.MemoryLimit.
+const (
+	leaderCacheSize    = 128 << 10
+	leaderCacheDivisor = 8
+)
 
 // applyCommitted applies pending entries until the state machine is full, and reports whether it
 // applied any. It may instead start to apply them in the background.
@@ -46,7 +49,7 @@ func (r *replica) acknowledgeApplied() {
 func (r *replica) releaseApplied() {
 	retainedSize := 0
 	if r.leadership != nil {
-		retainedSize = leaderCacheSize
+		retainedSize = int(min(leaderCacheSize, r.worker.config.MemoryLimit/leaderCacheDivisor/max(r.worker.host.replicaCount.Load(), 1)))
 	}
 	r.store.evict(r.applied.AppliedIndex, retainedSize)
 	r.checkpointIfMemoryIsShort()

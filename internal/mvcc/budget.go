@@ -16,6 +16,10 @@ const (
 	// minBlocksPerBudget keeps the allocation granularity small relative to a small limit.
 	minBlocksPerBudget = 1024
 
+	// minScaledShare is the share below which a full heap does not reduce the budget. A checkpoint writes several tables however
+	// little it releases, and the entries that wait for thousands of such checkpoints take more memory than the versions.
+	minScaledShare = 256 << 10
+
 	// A large budget has larger segments, because the garbage collector visits each one.
 	maxSegmentSize     = 128 << 10
 	targetSegmentCount = 32 << 10
@@ -62,7 +66,8 @@ func chooseAllocationSize(allocatedBytes, maxSize int) int {
 func (b *Budget) Usage() int64 { return b.usage.Load() }
 
 func (b *Budget) getLimit() int64 {
-	return min(heaplimit.ScaleLimit(b.limit), diskspace.GetVersionLimit(b.GetDiskSpace()))
+	memoryLimit := max(heaplimit.ScaleLimit(b.limit), min(b.limit, b.storeCount.Load()*minScaledShare))
+	return min(memoryLimit, diskspace.GetVersionLimit(b.GetDiskSpace()))
 }
 
 // getMinBaseBytes returns the bytes of overwritten values that any checkpoint may copy. On a full disk, they instead

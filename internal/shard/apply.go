@@ -3,8 +3,10 @@ package shard
 import (
 	"fmt"
 	"iter"
+	"sync"
 	"time"
 
+	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/prefetch"
 	"github.com/primakv/primakv/internal/shard/state"
@@ -61,11 +63,15 @@ func (s *Shard) applyEncoded(entry []byte, now time.Duration) {
 	}
 }
 
+// commandBuffers holds *decode.CommandBuffer, which is too large for each of thousands of replicas to keep one.
+var commandBuffers = sync.Pool{New: func() any { return new(decode.CommandBuffer) }}
+
 // iterateCommands yields the commands of a committed entry in batches, each of which is valid until the next.
 func (s *Shard) iterateCommands(entry []byte) iter.Seq[[]*wire.ShardCommand] {
 	return func(yield func([]*wire.ShardCommand) bool) {
+		buffer := commandBuffers.Get().(*decode.CommandBuffer)
 		for len(entry) > 0 {
-			commands, rest, err := s.commandBuffer.DecodeBatch(entry, state.PrefetchCommandCount)
+			commands, rest, err := buffer.DecodeBatch(entry, state.PrefetchCommandCount)
 			if err != nil {
 				panic(fmt.Errorf("shard %d: decode committed entry: %w", s.config.Group, err))
 			}
@@ -73,7 +79,8 @@ func (s *Shard) iterateCommands(entry []byte) iter.Seq[[]*wire.ShardCommand] {
 				break
 			}
 		}
-		s.commandBuffer.Reset()
+		buffer.Reset()
+		commandBuffers.Put(buffer)
 	}
 }
 

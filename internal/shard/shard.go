@@ -14,7 +14,6 @@ import (
 	"sync"
 
 	"github.com/primakv/primakv/internal/clusterversion"
-	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -60,10 +59,9 @@ type Shard struct {
 	registeredReads   *readregistry.Registry
 	admissions        admissionTable
 
-	leader        *leader // nil unless the replica leads.
-	counters      Counters
-	commandBuffer decode.CommandBuffer
-	writeLatency  latencyHistogram
+	leader       *leader // nil unless the replica leads.
+	counters     Counters
+	writeLatency latencyHistogram
 }
 
 var (

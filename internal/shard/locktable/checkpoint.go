@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/primakv/primakv/internal/decode"
 	"github.com/primakv/primakv/internal/lockbudget"
@@ -12,6 +13,7 @@ import (
 // Open returns a table with the transactions of checkpoint, which count as created at now. The cluster has shardCount shards.
 func Open[A any](checkpoint *wire.ShardState, store ValueStore, budget *Budget, shardCount int, now time.Duration) *Table[A] {
 	t := &Table[A]{store: store, budget: budget, shardCount: shardCount}
+	t.freeTxnLimit = int(min(budget.limit/freeMemoryDivisor/int64(shardCount)/int64(unsafe.Sizeof(Txn[A]{})), maxFreeTxnCount))
 	t.unreportedLockBytes, t.txnCountByShare = map[lockbudget.Share]int{}, map[lockbudget.Share]int{}
 	for _, prewrite := range checkpoint.Prepared {
 		t.Add(prewrite, txnstate.NewPreparedRecord(prewrite), now)

@@ -21,8 +21,11 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// maxFreeTxnCount bounds the memory that an idle shard keeps for reuse.
-const maxFreeTxnCount = 256
+// These bound the memory that an idle shard keeps for reuse, and that of all shards as a fraction of the budget.
+const (
+	maxFreeTxnCount   = 256
+	freeMemoryDivisor = 8
+)
 
 // Table holds the prepared transactions and indexes their locks by key.
 type Table[A any] struct {
@@ -38,6 +41,7 @@ type Table[A any] struct {
 	holderCache lockHolderCache
 	// removed holds the transactions that were removed since EndEntry, and freeList the cleared ones.
 	removed, freeList []*Txn[A]
+	freeTxnLimit      int // Invariant: at least len(freeList).
 
 	store               ValueStore
 	budget              *Budget
@@ -79,7 +83,7 @@ func (t *Table[A]) findLocks(key []byte, hash uint64) *Lock[A] {
 
 // EndEntry follows the changes of one log entry. It invalidates the removed transactions, and updates the budget.
 func (t *Table[A]) EndEntry() {
-	for _, txn := range t.removed[:min(len(t.removed), maxFreeTxnCount-len(t.freeList))] {
+	for _, txn := range t.removed[:min(len(t.removed), t.freeTxnLimit-len(t.freeList))] {
 		*txn = Txn[A]{}
 		t.freeList = append(t.freeList, txn)
 	}
