@@ -13,6 +13,7 @@ import (
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // TestStoreMatchesModel compares random operations with the model. rapid selects the configuration
@@ -28,6 +29,9 @@ func TestStoreMatchesModel(t *testing.T) {
 			budget:   NewBudget(rapid.SampledFrom([]int64{0, 4 << 10, 32 << 10, 256 << 10, 64 << 20}).Draw(t, "limit")),
 			keyCount: rapid.SampledFrom([]int{2, 30, 400, 3000}).Draw(t, "keyCount"),
 			now:      1,
+		}
+		if rapid.Bool().Draw(t, "isDiskFull") {
+			m.budget.GetDiskSpace = func() *wire.DiskSpace { return &wire.DiskSpace{FreeBytes: 1 << 30, ReserveBytes: 2 << 30} }
 		}
 		m.durable = m.model.clone()
 		m.store, _ = Open(m.space, m.budget)
@@ -152,6 +156,8 @@ func (m *machine) put() {
 	length := []int{0, 8, 8, m.random.IntN(40), m.random.IntN(400)}[m.random.IntN(5)]
 	if m.random.IntN(1000) == 0 {
 		length = maxFillBytes
+	} else if m.budget.GetDiskSpace() != nil && length > 100 {
+		length += MinEvictedValueSize
 	}
 	value := make([]byte, length)
 	copy(value, fmt.Sprint(m.random.Uint64()))

@@ -121,6 +121,7 @@ func (s *Store) Put(key, value []byte, commitTS Timestamp) {
 
 // Delete removes key at commitTS. It does not need the key's stored state.
 func (s *Store) Delete(key []byte, commitTS Timestamp) {
+	s.evictBeforeDeletion(key)
 	s.overwrite(key, keyState{commitTS: commitTS})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/multiraft"
+	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -55,7 +56,7 @@ func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
 		l.refuseAfterDelay(*r, rpc.Errorf(wire.ErrorCode_OVERLOADED, "writes wait until old versions expire, because %v", disk))
 		return false
 	}
-	return r.isPaced || l.pacePrewrite(r, disk.GetWriteTime(max(size, l.measureUndo(prewrite))+prewriteDiskOverhead))
+	return r.isPaced || l.pacePrewrite(r, disk.GetWriteTime(max(size, l.measureUndo(prewrite, level))+prewriteDiskOverhead))
 }
 
 // pacePrewrite reports whether r, which takes writeTime of the shard's rate, may continue at once. It refuses nothing
@@ -83,10 +84,14 @@ func measureMutations(prewrite *wire.PrewriteRequest) (size int) {
 	return size
 }
 
-// measureUndo returns the bytes that a commit of prewrite moves to the undo log, which is how a deletion takes space.
-func (l *leader) measureUndo(prewrite *wire.PrewriteRequest) (size int) {
+// measureUndo returns the bytes that a commit of prewrite adds to the undo log on a disk at level. On a full one, a large deleted
+// value adds none: it stays in the engine, or else the next checkpoint had to store it anyway, and its write has been paced.
+func (l *leader) measureUndo(prewrite *wire.PrewriteRequest, level diskspace.Level) (size int) {
 	for _, mutation := range prewrite.Mutations {
-		size += l.store.MeasureCachedValue(mutation.Key)
+		valueSize := l.store.MeasureCachedValue(mutation.Key)
+		if mutation.Operation != wire.Operation_DELETE || level < diskspace.Full || valueSize < mvcc.MinEvictedValueSize {
+			size += valueSize
+		}
 	}
 	return size
 }

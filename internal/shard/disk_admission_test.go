@@ -97,9 +97,9 @@ func TestExhaustedDiskAdmitsDecisionsAndRepeatedPrewrites(t *testing.T) {
 }
 
 // At the minimum rate, 512 KiB take a second.
-func TestDeletionIsPacedByTheValueThatItMovesToTheUndoLog(t *testing.T) {
+func TestOverwriteIsPacedByTheValueThatItMovesToTheUndoLog(t *testing.T) {
 	h := newDiskHarness(t, criticalMebibytes, 512<<10)
-	require.Contains(t, h.sendPrewrite(300, "txn=20 delete=(a)"), "prepared")
+	require.Contains(t, h.sendPrewrite(300, "txn=20 put=(a:y)"), "prepared")
 	require.Contains(t, h.sendPrewrite(64<<10, "txn=30 put=(b:"+strings.Repeat("y", 32<<10)+")"), "QUEUED")
 	require.Contains(t, h.sendPrewrite(0, "txn=40 add=(n:1)"), "prepared", "a small prewrite passes both")
 	require.NotContains(t, h.runLine("sleep ms=900"), "prewrite 30")
@@ -109,9 +109,9 @@ func TestDeletionIsPacedByTheValueThatItMovesToTheUndoLog(t *testing.T) {
 func TestPacedPrewriteEndsWithTheTermOrIsRepeatedAboveTheQueueTime(t *testing.T) {
 	h := newDiskHarness(t, criticalMebibytes, 512<<10)
 	h.disk.ReplicaCount = 2
-	require.Contains(t, h.sendPrewrite(300, "txn=20 delete=(a)"), "prepared")
-	require.Contains(t, h.sendPrewrite(300, "txn=30 delete=(a)"), "QUEUED")
-	require.Empty(t, h.sendPrewrite(300, "txn=40 delete=(a)"))
+	require.Contains(t, h.sendPrewrite(300, "txn=20 put=(a:y)"), "prepared")
+	require.Contains(t, h.sendPrewrite(300, "txn=30 put=(a:y)"), "QUEUED")
+	require.Empty(t, h.sendPrewrite(300, "txn=40 put=(a:y)"))
 	require.Contains(t, h.runLine("sleep ms=500"), "prewrite 40: error BLOCKED")
 	h.runLine("change-leader")
 	require.Contains(t, h.runLine("sleep ms=2100"), "prewrite 30: error NOT_LEADER")

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/diskspace"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const drainedValueCount, drainedValueSize = 4, 1_000_000
@@ -38,9 +37,5 @@ func measureDrainTime(t *testing.T, freeMebibytes int64) time.Duration {
 func TestFullDiskAdmitsDeletionsWithinTheRequestTimeout(t *testing.T) {
 	const ampleMebibytes, requestTimeout = 1 << 20, 5 * time.Second
 	require.Zero(t, measureDrainTime(t, ampleMebibytes))
-	var violation error
-	if elapsed := measureDrainTime(t, criticalMebibytes); elapsed > requestTimeout {
-		violation = fmt.Errorf("the deletion of %d values of %d bytes took %v", drainedValueCount, drainedValueSize, elapsed)
-	}
-	knownbug.Expect(t, violation)
+	require.LessOrEqual(t, measureDrainTime(t, criticalMebibytes), requestTimeout)
 }
