@@ -52,6 +52,7 @@ type Host struct {
 	unsyncedCopyBytes atomic.Int64  // The part of copiedBytes that the free disk space may not yet show.
 	lastSpace         atomic.Uint32 // The highest space ID that the engine or the log mentions.
 
+	repairedWorkerCount   atomic.Int32 // The workers that have reset worker.hasLostRecords.
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
 
 	outgoingSnapshots outgoingSnapshotSlots
@@ -81,6 +82,9 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	h.lastSpace.Store(uint32(lastSpace))
 	if topology.isReplicated && len(topology.addresses) == 1 {
 		config.Logger.Warn(recovery.SingleVoterAdvice)
+	}
+	if config.Log.HasLostRecords() {
+		config.Logger.Warn("the log is damaged, and may have lost its last synced records; `primakv recover` does not count a replica of this node until it has caught up")
 	}
 	h.loopIndexes = assignLoops(topology, config.NodeID, len(config.Loops))
 	for index, loop := range config.Loops {

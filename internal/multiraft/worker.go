@@ -45,6 +45,7 @@ type worker struct {
 	endedCheckpointCount uint64
 	isShuttingDown       bool
 	isFrozen             bool // See Host.Freeze.
+	hasLostRecords       bool // See lost_records.go.
 	recreationCount      int  // The calls of recreateGroup whose replicas have yet to start.
 
 	disconnectedLockBytes int64 // The sum of disconnection.lockBytes over replicas, at the last tick.
@@ -56,6 +57,7 @@ func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *
 		replicasByGroup: map[keyspace.GroupID]*replica{},
 		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger, meter: host.health.AddLoop(loop)},
 		tombstones:      loadTombstones(host.config.Engine),
+		hasLostRecords:  host.config.Log.HasLostRecords(),
 	}
 	w.queue = loadcontrol.NewQueue(loop, w, host.queueBudget)
 	return w
@@ -72,6 +74,7 @@ func (w *worker) start(stores []*store) {
 			w.startReplica(s).campaignAtStartup()
 		}
 	}
+	w.checkLostRecords()
 	w.scheduleTick(w.drawDuration(w.config.Timing.HeartbeatInterval))
 }
 
@@ -94,6 +97,7 @@ func (w *worker) tick() {
 		r.tick()
 	}
 	w.maintainLog()
+	w.clearLostRecordsIfReplaced()
 }
 
 func (w *worker) addReplica(s *store, state *recovery.State) *replica {

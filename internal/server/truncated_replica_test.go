@@ -1,39 +1,50 @@
 package server
 
 import (
-	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // See journal/bug-truncated-log-of-a-confirmed-survivor.md.
 func TestReplicatedNodeNoticesItsTruncatedLogAfterAReboot(t *testing.T) {
 	config := createStoppedNode(t, 3)
 	server := startServer(t, config)
-	log, manifestPath := server.store.log, filepath.Join(getLogPath(config), "MANIFEST")
-	position := log.Append([]byte("record"))
-	synced := make(chan []byte)
-	log.Sync(func() {
-		manifest, _ := os.ReadFile(manifestPath) // An empty manifest would count as damage.
-		synced <- manifest
+	position := server.store.log.Append([]byte("record"))
+	synced := make(chan map[string][]byte)
+	server.store.log.Sync(func() {
+		contentsByPath := map[string][]byte{}
+		for _, name := range []string{"MANIFEST", "EXTENT-1"} {
+			path := filepath.Join(getLogPath(config), name)
+			content, err := os.ReadFile(path)
+			assert.NoError(t, err)
+			contentsByPath[path] = content
+		}
+		synced <- contentsByPath
 	})
-	manifestAtKill := <-synced
+	contentsAtKill := <-synced
 	require.NoError(t, server.Close())
-	require.NoError(t, os.WriteFile(manifestPath, manifestAtKill, 0o600))
+	for path, content := range contentsAtKill {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
 	segments, err := filepath.Glob(filepath.Join(getLogPath(config), "*.wal"))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(segments[0], int64(position)))
 
 	config.RuntimeDirectory = t.TempDir()
-	startServer(t, config)
-	var violation error
-	if len(listDamagedDirectories(t, config)) == 0 {
-		violation = errors.New("the node has taken the loss of a synced record for a torn tail")
-	}
-	knownbug.Expect(t, violation)
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, output.Close()) })
+	config.Logger = slog.New(slog.NewTextHandler(output, nil))
+	server = startServer(t, config)
+	logged, err := os.ReadFile(output.Name())
+	require.NoError(t, err)
+	require.Contains(t, string(logged), "may have lost its last synced records")
+	require.Empty(t, listDamagedDirectories(t, config))
+	require.Eventually(t, func() bool { return !server.store.log.HasLostRecords() }, time.Minute, 10*time.Millisecond, "its peers repair it")
 }

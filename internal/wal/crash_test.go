@@ -71,6 +71,7 @@ func TestPowerLossKeepsPrefixWithSyncedRecords(t *testing.T) {
 			disk = image.disk
 			log := openLog(t, Config{Directory: "log", FileSystem: disk.CrashClone(vfs.CrashCloneCfg{})})
 			replayed := replayAll(log)
+			require.False(t, log.HasLostRecords(), "seed %d", seed)
 			require.NoError(t, log.Close())
 
 			first := 0

@@ -31,7 +31,7 @@ func (f countedFile) Close() error {
 }
 
 func TestOpenFileCountIsIndependentOfTheLogSize(t *testing.T) {
-	const maxOpenCount = 4 // The manifest, two segments while one follows the other, and a new free segment.
+	const maxOpenCount = 5 // The manifest, the extent, two segments while one follows the other, and a new free segment.
 	fileSystem := countingFS{vfs.NewMem(), new(atomic.Int64)}
 	config := Config{Directory: "log", FileSystem: fileSystem, segmentSize: 100}
 	var records []memoryRecord

@@ -43,7 +43,7 @@ type Config struct {
 }
 
 // FileLog is a Log on disk. One goroutine writes and syncs whatever was queued during its previous
-// sync, and another prepares free segments.
+// sync, another prepares free segments, and a third updates the extent.
 //
 // Append never blocks, so its callers bound the queue, by limiting the data that awaits a Sync.
 type FileLog struct {
@@ -67,10 +67,16 @@ type FileLog struct {
 	manifest      manifest
 	manifestFile  vfs.File
 
+	extentMutex sync.Mutex // Guards this group.
+	extent      extent
+	extentFile  vfs.File
+
 	checksTruncation atomic.Bool
+	hasLostRecords   atomic.Bool
 
 	writerWakeup   chan struct{}
 	recyclerWakeup chan struct{}
+	writerDone     chan struct{}
 	goroutines     sync.WaitGroup
 }
 
@@ -86,12 +92,13 @@ func Open(config Config) (*FileLog, error) {
 	if config.segmentSize == 0 {
 		config.segmentSize = defaultSegmentSize
 	}
-	l := &FileLog{config: config, writerWakeup: make(chan struct{}, 1), recyclerWakeup: make(chan struct{}, 1)}
+	l := &FileLog{config: config, writerWakeup: make(chan struct{}, 1), recyclerWakeup: make(chan struct{}, 1), writerDone: make(chan struct{})}
 	if err := l.recoverFiles(); err != nil {
 		return nil, l.describeError(errors.Join(err, l.closeFiles()))
 	}
 	l.goroutines.Go(l.runWriter)
 	l.goroutines.Go(l.runRecycler)
+	l.goroutines.Go(l.runExtentWriter)
 	return l, nil
 }
 
@@ -113,8 +120,10 @@ func (l *FileLog) closeFiles() error {
 	if len(l.segments) > 0 {
 		err = l.segments[len(l.segments)-1].releaseFile()
 	}
-	if l.manifestFile != nil {
-		err = errors.Join(err, l.manifestFile.Close())
+	for _, file := range []vfs.File{l.manifestFile, l.extentFile} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
 	return err
 }
@@ -237,6 +246,13 @@ func (l *FileLog) End() Position {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.end
+}
+
+// GetDurableEnd returns the position below which all records are durable.
+func (l *FileLog) GetDurableEnd() Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.durable
 }
 
 // GetRetainedSize returns the bytes of the log from the start of its oldest segment.

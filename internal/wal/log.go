@@ -32,4 +32,9 @@ type Log interface {
 	Release(position Position)
 	// End returns a position above all records so far and at most that of the next.
 	End() Position
+	// HasLostRecords reports whether there is evidence that damage has removed synced records from the end of the
+	// log. It stays true across restarts, until ClearLostRecords.
+	HasLostRecords() bool
+	// ClearLostRecords must follow the durable replacement of those records. It does not block, so a crash may undo it.
+	ClearLostRecords()
 }

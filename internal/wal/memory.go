@@ -22,6 +22,8 @@ type Memory struct {
 	hasAppended bool
 	waiters     []syncWaiter // In call order.
 	syncCount   int          // The calls of Sync so far.
+
+	hasLostRecords bool
 }
 
 type memoryRecord struct {
@@ -53,7 +55,7 @@ func (m *Memory) Crash(random *rand.Rand, scheduleSync func(complete func())) *M
 	if last < len(m.records) {
 		end = m.records[last].position
 	}
-	return &Memory{scheduleSync: scheduleSync, records: slices.Clone(m.records[first:last]), end: end, durable: end}
+	return &Memory{scheduleSync: scheduleSync, records: slices.Clone(m.records[first:last]), end: end, durable: end, hasLostRecords: m.hasLostRecords}
 }
 
 // Clone returns an independent log with all records that are not released, as after a clean restart.
@@ -61,7 +63,28 @@ func (m *Memory) Clone(scheduleSync func(complete func())) *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	records := slices.Clone(m.records[m.countBelow(m.released):])
-	return &Memory{scheduleSync: scheduleSync, records: records, end: m.end, durable: m.end}
+	return &Memory{scheduleSync: scheduleSync, records: records, end: m.end, durable: m.end, hasLostRecords: m.hasLostRecords}
+}
+
+// Truncate removes the records from position onward, as damage to a stopped node's log does.
+func (m *Memory) Truncate(position Position) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.records, m.end, m.durable, m.hasLostRecords = m.records[:m.countBelow(position)], position, position, true
+}
+
+// HasLostRecords implements Log.
+func (m *Memory) HasLostRecords() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.hasLostRecords
+}
+
+// ClearLostRecords implements Log.
+func (m *Memory) ClearLostRecords() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasLostRecords = false
 }
 
 // Replay implements Log.

@@ -43,6 +43,9 @@ func (l *FileLog) recoverFiles() error {
 	if err := l.persistManifest(); err != nil {
 		return err
 	}
+	if err := l.recoverExtent(l.segments[len(l.segments)-1]); err != nil {
+		return err
+	}
 	return l.removeSegments(slices.Concat(starts[:first], starts[last+1:]))
 }
 

@@ -23,6 +23,7 @@ func (l *FileLog) runWriter() {
 	}
 	l.updateManifest(func(m *manifest) { m.durable = l.durable })
 	close(l.recyclerWakeup)
+	close(l.writerDone)
 }
 
 // takeGroup exchanges the buffers of group, which is committed, for the queued ones.
@@ -48,6 +49,7 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 		if l.checksTruncation.Load() {
 			l.updateManifest(func(m *manifest) { m.durable = end })
 		}
+		l.recordFileSize(group.segment, end)
 		l.markDurable(end)
 	}
 	if len(group.waiters) > 0 {

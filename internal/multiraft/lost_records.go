@@ -1,0 +1,27 @@
+package multiraft
+
+import "slices"
+
+// A log that has lost its end makes each replica of the node a stale copy, which elections tolerate. The node keeps
+// its data, and reports the loss to a recovery, whose operator cannot know of it.
+
+// checkLostRecords must follow the start of the stored replicas.
+func (w *worker) checkLostRecords() {
+	for _, r := range w.replicas {
+		if w.hasLostRecords && !r.recovery.IsTrusted() {
+			r.recovery.SuspectRestore()
+		}
+	}
+}
+
+// clearLostRecordsIfReplaced ends the report of the log once all replicas of the node have been trusted. The log of a
+// trusted replica durably has every committed entry that the node has lost.
+func (w *worker) clearLostRecordsIfReplaced() {
+	if !w.hasLostRecords || slices.ContainsFunc(w.replicas, func(r *replica) bool { return !r.recovery.IsTrusted() }) {
+		return
+	}
+	w.hasLostRecords = false
+	if int(w.host.repairedWorkerCount.Add(1)) == len(w.host.workers) {
+		w.config.Log.ClearLostRecords()
+	}
+}

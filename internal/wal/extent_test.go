@@ -1,0 +1,123 @@
+package wal
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/durable"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+func truncateContent(content []byte, offset Position) []byte { return content[:offset] }
+
+func eraseContent(content []byte, offset Position) []byte {
+	clear(content[offset:])
+	return content
+}
+
+// loseLastRecord syncs recordCount records, cuts the power after idleTime, and lets damage remove the last one.
+// It returns the configuration of the damaged log, and the remaining records.
+func loseLastRecord(t *testing.T, recordCount int, idleTime time.Duration, damage func([]byte, Position) []byte) (config Config, records []memoryRecord) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		config = Config{Directory: "log", FileSystem: disk, segmentSize: 2 * paddingSize}
+		log := openLog(t, config)
+		records = appendSyncedRecords(log, recordCount)
+		time.Sleep(idleTime)
+		synctest.Wait()
+		config.FileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, log.Close())
+
+		last := log.segments[len(log.segments)-1]
+		content, err := durable.ReadFile(config.FileSystem, last.path)
+		require.NoError(t, err)
+		require.NoError(t, durable.WriteFile(config.FileSystem, last.path, damage(content, records[recordCount-1].position-last.start)))
+	})
+	return config, records[:recordCount-1]
+}
+
+func reportsLostRecords(t *testing.T, config Config) bool {
+	log := openLog(t, config)
+	require.NoError(t, log.Close())
+	return log.HasLostRecords()
+}
+
+func TestOpenReportsATruncatedSegment(t *testing.T) {
+	for _, recordCount := range []int{1, 5, 400, 600, 1100} { // In a new, an extended and a later segment.
+		config, records := loseLastRecord(t, recordCount, 0, truncateContent)
+		require.True(t, reportsLostRecords(t, config), "%d records", recordCount)
+
+		log := openLog(t, config)
+		require.True(t, log.HasLostRecords(), "the report must outlast a restart")
+		require.Equal(t, records, replayAll(log))
+		log.ClearLostRecords()
+		require.NoError(t, log.Close())
+		require.False(t, reportsLostRecords(t, config))
+	}
+}
+
+func TestOpenReportsAnErasedRecord(t *testing.T) {
+	config, _ := loseLastRecord(t, 5, extentInterval, eraseContent)
+	require.True(t, reportsLostRecords(t, config))
+}
+
+// See journal/bug-truncated-log-of-a-confirmed-survivor.md.
+func TestOpenReportsAnErasedRecordOfTheLastSecond(t *testing.T) {
+	config, _ := loseLastRecord(t, 5, 0, eraseContent)
+	var violation error
+	if !reportsLostRecords(t, config) {
+		violation = errors.New("the log has taken the loss of a synced record for a torn tail")
+	}
+	knownbug.Expect(t, violation)
+}
+
+func TestDamagedExtentReportsALossAndAMissingOneNone(t *testing.T) {
+	config := Config{Directory: t.TempDir()}
+	log := openLog(t, config)
+	appendSyncedRecords(log, 5)
+	require.NoError(t, log.Close())
+	flipByte(t, log.getPath(extentFileName), 3)
+	require.True(t, reportsLostRecords(t, config))
+	require.NoError(t, vfs.Default.Remove(log.getPath(extentFileName)))
+	require.False(t, reportsLostRecords(t, config))
+}
+
+// A release that ignores the extent runs between two that use it.
+func TestOutdatedExtentReportsNoLoss(t *testing.T) {
+	for _, laterCount := range []int{1, 100} {
+		config := Config{Directory: "log", FileSystem: vfs.NewMem(), segmentSize: testSegmentSize}
+		log := openLog(t, config)
+		appendSyncedRecords(log, 5)
+		require.NoError(t, log.Close())
+		outdated := log.extent.encode()
+		log = openLog(t, config)
+		appendSyncedRecords(log, laterCount)
+		require.NoError(t, log.Close())
+		require.NoError(t, durable.WriteFile(config.FileSystem, log.getPath(extentFileName), outdated))
+		require.False(t, reportsLostRecords(t, config))
+	}
+}
+
+func TestExtentIsSyncedOncePerPadding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncCount atomic.Int64
+		log := openLog(t, Config{Directory: "log", FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, extentFileName) {
+				syncCount.Add(1)
+			}
+			return nil
+		}))})
+		syncCount.Store(0)
+		appendSyncedRecords(log, 1000)
+		require.LessOrEqual(t, syncCount.Load(), int64(log.End())/paddingSize+1)
+		require.NoError(t, log.Close())
+	})
+}
