@@ -19,7 +19,7 @@ No format or message has changed. A member of an earlier release confirms at onc
 **Cost.** Each removal makes each member read that shard once, one shard at a time, below 100 MiB/s per node. The removed replica keeps its disk space until the next probe after that, and the rebuild of a replica on
 the same node starts later by the leader's verification. Each scrub reads from the device, and a table is uncached until the scrub has read it again.
 
-**Limits.** Damage that follows the verification is not covered, as for any deletion. A vote request to the next incarnation, or a message of a later generation, still deletes the replica at once. On macOS, the reads may come from the cache.
+**Limits.** Damage that follows the verification is not covered, as for any deletion. For a vote request to the next incarnation, or a message of a later generation, see [a later fix](bug-later-generation-deletes-an-unverified-replica.md). On macOS, the reads may come from the cache.
 
 **Tests.** `TestRemovedReplicaOutlastsDamageThatNoMemberHasFound`, `TestRestartedRemovedReplicaGetsANewVerification` and `TestReplicaThatIsAddedAgainOutlastsDamageThatNoMemberHasFound` failed with `no replica serves group 0`.
 `TestVerificationReadsACachedTableFromTheDevice` read 0 bytes without the eviction. `TestVerifySpaceFindsDamageThatFollowsTheScrub` covers the engine.

@@ -69,9 +69,9 @@ func (r *replica) probeRemoval(memberID uint64) {
 
 // awaitsVerificationBy reports whether message, which addresses the next incarnation, must not destroy the replica before its sender
 // has confirmed the removal. Dropping it is as safe as its loss. A vote request does not wait, since the group may have no leader
-// without that vote, and neither does a message of a later generation, in which this checkpoint repairs nothing.
+// without that vote. Nor does a lower ID, from a later generation: a member confirms only the removal of an ID that its log has passed.
 func (r *replica) awaitsVerificationBy(message *wire.RaftMessage) bool {
-	return !r.store.isEmpty() && !r.damage.hasIntactMember && !isVoteRequest(message) && getRecipient(message).generation == r.getIncarnation().generation
+	return !r.store.isEmpty() && !r.damage.hasIntactMember && !isVoteRequest(message) && r.id < message.To
 }
 
 func (r *replica) recordRemovalApplied(nodeID uint32) {
