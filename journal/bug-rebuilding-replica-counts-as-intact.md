@@ -8,7 +8,7 @@ If the second node started on an empty disk instead, the shard resumed by itself
 **Cause.** An empty voter that takes part in an election keeps its replica ID. With its first snapshot it stopped being empty, although it still lacked what that ID had acknowledged.
 
 **Fix.** When a leader accepts an empty replica, the end of that leader's log becomes the replica's rebuild target. Until its log reaches it, the replica votes as
-an empty one, and no confirmation makes `recover` count it. The target is stored with the snapshot. A new generation voids it, because its voters may include several such replicas.
+an empty one, and no confirmation makes `recover` count it. The target is stored with the snapshot. A new generation voids it [for elections](bug-generation-hides-an-unfinished-rebuild.md), because its voters may include several such replicas.
 
 | option | verdict |
 | --- | --- |
@@ -18,5 +18,4 @@ an empty one, and no confirmation makes `recover` count it. The target is stored
 **Tests.** `TestRebuildingReplicaHidesNoSecondLostDisk` elected a leader before the fix, and `TestRecoveryCountsNoRebuildingReplica` got a lossless plan.
 `TestModelWithOverlappingWipes` searches two overlapping wipes, and fails without the target.
 
-**Cost.** Two fields of cluster version 5. At version 4 only the process remembers the target, so a restart during the rebuild still hides it from elections.
-`recover` then needs a confirmation of that node.
+**Cost.** At first two fields of cluster version 5, and now [one key at every version](bug-rebuild-is-forgotten-before-finalization.md).

@@ -120,6 +120,7 @@ func loadCheckpoints(config *Config, topology *topology, spaces []engine.SpaceID
 		if !isLoaded[state.Group] {
 			isLoaded[state.Group] = true
 			storesBySpace[space] = newStore(config, space, state)
+			storesBySpace[space].rebuildTarget = readRebuildTarget(config.Engine.Space(space))
 		}
 	}
 	return storesBySpace, nil

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // interruptRebuild returns a cluster in which only the stopped node 1 has the last 20 of 65 acknowledged values. The wiped node 2 has
@@ -39,12 +37,8 @@ func TestRebuildingReplicaHidesNoSecondLostDisk(t *testing.T) {
 	for _, version := range []clusterversion.Version{clusterversion.Base, clusterversion.Version5} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			c := interruptRebuild(t, version)
-			if version == clusterversion.Base {
-				require.Zero(t, c.getReplica(2, 0).store.checkpoint.RebuildTerm, "a release of that version could not read it")
-			} else {
-				c.crash(2)
-				c.start(2)
-			}
+			c.crash(2)
+			c.start(2)
 			c.wipe(1)
 			c.start(1)
 			c.requireNoLeader()
@@ -65,12 +59,9 @@ func TestRestartAtVersion4KeepsTheEvidenceOfARebuild(t *testing.T) {
 	c := interruptRebuild(t, clusterversion.Base)
 	c.crash(2)
 	c.start(2)
-	var violation error
-	if c.recoverRunningNodes() {
-		violation = errors.New("the recovery counts the half-rebuilt replica, which the operator has confirmed")
-	}
+	require.False(t, c.recoverRunningNodes())
 	c.discardValuesAfter(45)
-	knownbug.Expect(t, violation)
+	c.write(0, 1)
 }
 
 func TestRebuildingReplicaVotesForTheIntactOne(t *testing.T) {

@@ -170,7 +170,6 @@ func (r *replica) installIncomingSpace(state *wire.ReplicaState, keepsLog bool, 
 	transfer.isInstalling = true
 	state.Group, state.ReplicaId, state.LogSpace = r.group, r.id, 0
 	r.store.copyHardState(state)
-	r.storeRebuildTarget(state)
 	if keepsLog {
 		state.LogSpace = r.store.getLogSpace()
 	}
@@ -183,12 +182,14 @@ func (r *replica) installIncomingSpace(state *wire.ReplicaState, keepsLog bool, 
 }
 
 func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor *replica)) {
-	w, transfer := r.worker, r.incoming
+	w, transfer, rebuildTarget := r.worker, r.incoming, r.getRebuildTarget()
 	if state.LogSpace == 0 { // The snapshot replaces the log.
 		r.recovery.RecordWrite(recovery.Position{Term: state.AppliedTerm, Index: state.AppliedIndex})
 	}
 	r.writeIncomingSpace(func(space engine.Space) {
-		commitState(space.NewBatch(), state)
+		batch := space.NewBatch()
+		writeRebuildTarget(batch, rebuildTarget)
+		commitState(batch, state)
 		w.config.Engine.Flush()
 	}, func() {
 		r.logger.Info("installed snapshot", "index", state.AppliedIndex, "chunk_count", transfer.nextSequence, "is_repair", r.needsRepair())
@@ -199,6 +200,7 @@ func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor
 		if state.LogSpace != 0 {
 			installed = r.store.withCheckpoint(transfer.space, state)
 		}
+		installed.rebuildTarget = rebuildTarget
 		successor := w.addReplica(installed, r.recovery)
 		successor.allowedBacklogLength, successor.addressedGeneration = successor.countUnappliedEntries(), r.addressedGeneration
 		successor.isLagging, successor.witness, successor.ticksSinceOutage = r.isLagging, r.witness, r.ticksSinceOutage

@@ -33,6 +33,8 @@ type store struct {
 
 	// checkpoint is immutable. Its AppliedIndex is 0 if the replica is empty.
 	checkpoint *wire.ReplicaState
+	// rebuildTarget is 0 unless the replica has started empty. Its log then lacks what its ID may have acknowledged, until it reaches the target.
+	rebuildTarget recovery.Position
 
 	// The hard state. recordPosition is the last record, which holds term, vote and fence.
 	term, vote, commit uint64

@@ -10,5 +10,5 @@ func (s *State) IsRebuilding() bool { return !s.IsTrusted() && s.written.IsBefor
 // GetRebuildTarget returns what the caller must store with each snapshot. It is zero unless the replica has started empty.
 func (s *State) GetRebuildTarget() Position { return s.rebuildTarget }
 
-// SetRebuildTarget takes the stored target after a start, or zero in a new generation, in which the lost disk has promised nothing.
+// SetRebuildTarget takes the stored target after a start, or zero in a new generation, in whose elections the lost disk has promised nothing.
 func (s *State) SetRebuildTarget(target Position) { s.rebuildTarget = target }
