@@ -9,4 +9,4 @@
 The rules of demotion are unchanged, so a commit needs as many disks as before. A voter that cannot be demoted, such as the second full one of five, accepts entries until its write blocks.
 A follower of the previous release still refuses entries as a voter. A new leader demotes it all the same.
 
-One window stays: a replica that is exhausted just after its promotion, before it has that entry, still takes itself for a learner. The leader demotes it again, unless another voter restarts at that moment.
+A replica that lacks the entry of its promotion takes itself for a learner, so [each append says whether its recipient is a voter](bug-promoted-replica-refuses-entries.md).

@@ -37,7 +37,7 @@ func (r *replica) hasFailedDisk(id uint64) bool {
 // not even install a smaller snapshot. A voter never refuses, since only the leader knows whether the other voters can commit.
 // Nor does the metadata group, which stays small, and without whose watermarks no space is freed.
 func (r *replica) refusesAppend(message *wire.RaftMessage) bool {
-	if len(message.Entries) == 0 || !r.isLearner(r.id) || r.group == keyspace.MetadataGroup {
+	if len(message.Entries) == 0 || !r.isLearner(r.id) || message.IsRecipientVoter || r.group == keyspace.MetadataGroup {
 		return false
 	}
 	return r.hasFailedDisk(r.id) || !diskspace.HasRoomForLog(r.worker.config.GetDiskSpace(), int64(message.SizeVT()))

@@ -121,7 +121,9 @@ func (r *replica) dispatch(message *raftpb.Message) {
 	case raftpb.MsgApp:
 		r.emptyRepeatedProbe(message)
 		if len(message.Entries) > 0 || r.needsEmptyAppends() {
-			r.sendToFollower(encodeMessage(message))
+			encoded := encodeMessage(message)
+			encoded.IsRecipientVoter = r.isVoter(encoded.To)
+			r.sendToFollower(encoded)
 		}
 	case raftpb.MsgHeartbeat:
 		r.sendToFollower(encodeMessage(message))

@@ -50,6 +50,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Generation = m.Generation
 	r.Probe = m.Probe.CloneVT()
 	r.RepairIndex = m.RepairIndex
+	r.IsRecipientVoter = m.IsRecipientVoter
 	r.RecipientLag = m.RecipientLag
 	r.IsShortOfMemory = m.IsShortOfMemory
 	r.IsShuttingDown = m.IsShuttingDown
@@ -522,6 +523,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecipientVoter {
+		i--
+		if m.IsRecipientVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.AcknowledgedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgedIndex))
@@ -2178,6 +2191,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.AcknowledgedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcknowledgedIndex))
 	}
+	if m.IsRecipientVoter {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3631,6 +3647,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecipientVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecipientVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7846,6 +7882,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecipientVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecipientVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
