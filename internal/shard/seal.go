@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
@@ -81,18 +83,23 @@ func (l *leader) handleSettlement(r request, settlement *wire.SettlementRequest)
 	}
 }
 
-// extendLostOutcomes adds the range of reopen to that of next, together with any gap between them.
+// extendLostOutcomes adds the range of reopen to that of next. It ends above all earlier ranges, so it can only shorten their gaps.
 func (l *leader) extendLostOutcomes(next *wire.SealState, reopen *wire.ReopenRequest) {
 	if reopen.GetLostOutcomeHorizon() == 0 {
 		return
 	}
-	startTS := reopen.LostOutcomeStartTs
-	if next.LostOutcomeHorizon > l.state.Watermarks().OutcomeHorizon {
+	startTS, outcomeHorizon := reopen.LostOutcomeStartTs, l.state.Watermarks().OutcomeHorizon
+	if next.LostOutcomeHorizon > outcomeHorizon {
 		startTS = min(startTS, next.LostOutcomeStartTs)
+	}
+	gaps := slices.Concat(next.LostOutcomeGaps, []*wire.TimestampRange{{StartTs: max(next.LostOutcomeHorizon, startTS), EndTs: reopen.LostOutcomeStartTs}})
+	for _, gap := range gaps {
+		gap.EndTs = min(gap.EndTs, reopen.LostOutcomeStartTs)
 	}
 	next.LostOutcomeHorizon = max(next.LostOutcomeHorizon, reopen.LostOutcomeHorizon)
 	if l.ClusterVersion() >= clusterversion.Version5 {
 		next.LostOutcomeStartTs = max(startTS, 1)
+		next.LostOutcomeGaps = slices.DeleteFunc(gaps, func(gap *wire.TimestampRange) bool { return gap.EndTs <= max(gap.StartTs, outcomeHorizon) })
 	}
 }
 

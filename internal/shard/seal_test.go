@@ -34,7 +34,8 @@ func (a scriptArguments) buildSettlementRequest(primary []byte) *wire.Settlement
 		settled := &wire.SettledTxn{Txn: txn, CommitTs: a.getNumber("at"), IsOutcomeUnknown: a.data.HasArg("unknown")}
 		request.Step = &wire.SettlementRequest_Decide{Decide: &wire.DecideRequest{Txns: []*wire.SettledTxn{settled}}}
 	case "reopen":
-		request.Step = &wire.SettlementRequest_Reopen{Reopen: &wire.ReopenRequest{MinStartTs: a.getNumber("at"), LostOutcomeHorizon: a.getNumber("outcomes")}}
+		request.Step = &wire.SettlementRequest_Reopen{Reopen: &wire.ReopenRequest{MinStartTs: a.getNumber("at"), LostOutcomeHorizon: a.getNumber("outcomes"),
+			LostOutcomeStartTs: a.getNumber("from")}}
 	}
 	return request
 }

@@ -912,8 +912,10 @@ type SealState struct {
 	// Unless 0, lost_outcome_horizon applies only from this timestamp on, and there also to an aborted primary record, which may
 	// be a deposed leader's. It is 0 before cluster version 5.
 	LostOutcomeStartTs uint64 `protobuf:"varint,7,opt,name=lost_outcome_start_ts,json=lostOutcomeStartTs,proto3" json:"lost_outcome_start_ts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The parts of that range which lie between the losses of several recoveries, and keep their outcomes. It is empty before cluster version 5.
+	LostOutcomeGaps []*TimestampRange `protobuf:"bytes,8,rep,name=lost_outcome_gaps,json=lostOutcomeGaps,proto3" json:"lost_outcome_gaps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SealState) Reset() {
@@ -995,6 +997,66 @@ func (x *SealState) GetLostOutcomeStartTs() uint64 {
 	return 0
 }
 
+func (x *SealState) GetLostOutcomeGaps() []*TimestampRange {
+	if x != nil {
+		return x.LostOutcomeGaps
+	}
+	return nil
+}
+
+// TimestampRange is [start_ts, end_ts).
+type TimestampRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTs       uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	EndTs         uint64                 `protobuf:"varint,2,opt,name=end_ts,json=endTs,proto3" json:"end_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimestampRange) Reset() {
+	*x = TimestampRange{}
+	mi := &file_wire_settlement_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimestampRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimestampRange) ProtoMessage() {}
+
+func (x *TimestampRange) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_settlement_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimestampRange.ProtoReflect.Descriptor instead.
+func (*TimestampRange) Descriptor() ([]byte, []int) {
+	return file_wire_settlement_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TimestampRange) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *TimestampRange) GetEndTs() uint64 {
+	if x != nil {
+		return x.EndTs
+	}
+	return 0
+}
+
 // AuditReport is the result of comparing the records of all sealed shards.
 type AuditReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1015,7 +1077,7 @@ type AuditReport struct {
 
 func (x *AuditReport) Reset() {
 	*x = AuditReport{}
-	mi := &file_wire_settlement_proto_msgTypes[13]
+	mi := &file_wire_settlement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1089,7 @@ func (x *AuditReport) String() string {
 func (*AuditReport) ProtoMessage() {}
 
 func (x *AuditReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_settlement_proto_msgTypes[13]
+	mi := &file_wire_settlement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1102,7 @@ func (x *AuditReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReport.ProtoReflect.Descriptor instead.
 func (*AuditReport) Descriptor() ([]byte, []int) {
-	return file_wire_settlement_proto_rawDescGZIP(), []int{13}
+	return file_wire_settlement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditReport) GetStaleShards() []uint32 {
@@ -1103,7 +1165,7 @@ type PartialTxn struct {
 
 func (x *PartialTxn) Reset() {
 	*x = PartialTxn{}
-	mi := &file_wire_settlement_proto_msgTypes[14]
+	mi := &file_wire_settlement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1177,7 @@ func (x *PartialTxn) String() string {
 func (*PartialTxn) ProtoMessage() {}
 
 func (x *PartialTxn) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_settlement_proto_msgTypes[14]
+	mi := &file_wire_settlement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1190,7 @@ func (x *PartialTxn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialTxn.ProtoReflect.Descriptor instead.
 func (*PartialTxn) Descriptor() ([]byte, []int) {
-	return file_wire_settlement_proto_rawDescGZIP(), []int{14}
+	return file_wire_settlement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartialTxn) GetStartTs() uint64 {
@@ -1228,7 +1290,7 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x120\n" +
 	"\x14lost_outcome_horizon\x18\x02 \x01(\x04R\x12lostOutcomeHorizon\x121\n" +
-	"\x15lost_outcome_start_ts\x18\x03 \x01(\x04R\x12lostOutcomeStartTs\"\x9a\x02\n" +
+	"\x15lost_outcome_start_ts\x18\x03 \x01(\x04R\x12lostOutcomeStartTs\"\xe4\x02\n" +
 	"\tSealState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1239,7 +1301,11 @@ const file_wire_settlement_proto_rawDesc = "" +
 	"minStartTs\x120\n" +
 	"\x14lost_outcome_horizon\x18\x05 \x01(\x04R\x12lostOutcomeHorizon\x12\x19\n" +
 	"\bis_stale\x18\x06 \x01(\bR\aisStale\x121\n" +
-	"\x15lost_outcome_start_ts\x18\a \x01(\x04R\x12lostOutcomeStartTs\"\xfb\x01\n" +
+	"\x15lost_outcome_start_ts\x18\a \x01(\x04R\x12lostOutcomeStartTs\x12H\n" +
+	"\x11lost_outcome_gaps\x18\b \x03(\v2\x1c.primakv.wire.TimestampRangeR\x0flostOutcomeGaps\"B\n" +
+	"\x0eTimestampRange\x12\x19\n" +
+	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x15\n" +
+	"\x06end_ts\x18\x02 \x01(\x04R\x05endTs\"\xfb\x01\n" +
 	"\vAuditReport\x12!\n" +
 	"\fstale_shards\x18\x01 \x03(\rR\vstaleShards\x12\"\n" +
 	"\rlost_after_ts\x18\x02 \x03(\x04R\vlostAfterTs\x12\x17\n" +
@@ -1277,7 +1343,7 @@ func file_wire_settlement_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_settlement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_settlement_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_wire_settlement_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_wire_settlement_proto_goTypes = []any{
 	(RecordState)(0),             // 0: primakv.wire.RecordState
 	(*SettlementRequest)(nil),    // 1: primakv.wire.SettlementRequest
@@ -1293,8 +1359,9 @@ var file_wire_settlement_proto_goTypes = []any{
 	(*SettledTxn)(nil),           // 11: primakv.wire.SettledTxn
 	(*ReopenRequest)(nil),        // 12: primakv.wire.ReopenRequest
 	(*SealState)(nil),            // 13: primakv.wire.SealState
-	(*AuditReport)(nil),          // 14: primakv.wire.AuditReport
-	(*PartialTxn)(nil),           // 15: primakv.wire.PartialTxn
+	(*TimestampRange)(nil),       // 14: primakv.wire.TimestampRange
+	(*AuditReport)(nil),          // 15: primakv.wire.AuditReport
+	(*PartialTxn)(nil),           // 16: primakv.wire.PartialTxn
 }
 var file_wire_settlement_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.SettlementRequest.seal:type_name -> primakv.wire.SealRequest
@@ -1310,12 +1377,13 @@ var file_wire_settlement_proto_depIdxs = []int32{
 	0,  // 10: primakv.wire.AuditedRecord.state:type_name -> primakv.wire.RecordState
 	11, // 11: primakv.wire.DecideRequest.txns:type_name -> primakv.wire.SettledTxn
 	7,  // 12: primakv.wire.SettledTxn.txn:type_name -> primakv.wire.AuditedTxn
-	15, // 13: primakv.wire.AuditReport.partial_txns:type_name -> primakv.wire.PartialTxn
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 13: primakv.wire.SealState.lost_outcome_gaps:type_name -> primakv.wire.TimestampRange
+	16, // 14: primakv.wire.AuditReport.partial_txns:type_name -> primakv.wire.PartialTxn
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_wire_settlement_proto_init() }
@@ -1337,7 +1405,7 @@ func file_wire_settlement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_settlement_proto_rawDesc), len(file_wire_settlement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/txnstate"
 	"github.com/primakv/primakv/internal/wire"
@@ -52,15 +54,20 @@ func (s *State[A]) GetHorizon(id txnstate.ID) uint64 {
 }
 
 func (s *State[A]) getOutcomeHorizon(startTS keyspace.Timestamp) uint64 {
-	if startTS < s.seal.LostOutcomeStartTs {
-		return s.watermarks.OutcomeHorizon
+	if s.isInLostRange(startTS) {
+		return max(s.watermarks.OutcomeHorizon, s.seal.LostOutcomeHorizon)
 	}
-	return max(s.watermarks.OutcomeHorizon, s.seal.LostOutcomeHorizon)
+	return s.watermarks.OutcomeHorizon
+}
+
+func (s *State[A]) isInLostRange(startTS keyspace.Timestamp) bool {
+	return s.seal.LostOutcomeStartTs <= startTS && startTS < s.seal.LostOutcomeHorizon &&
+		!slices.ContainsFunc(s.seal.LostOutcomeGaps, func(gap *wire.TimestampRange) bool { return gap.StartTs <= startTS && startTS < gap.EndTs })
 }
 
 // IsOutcomeLost reports whether record is an abort of id in whose place a recovery may have lost a commit.
 func (s *State[A]) IsOutcomeLost(id txnstate.ID, record txnstate.Record) bool {
-	isInLostRange := s.seal.LostOutcomeStartTs != 0 && s.seal.LostOutcomeStartTs <= id.StartTS && id.StartTS < s.seal.LostOutcomeHorizon
+	isInLostRange := s.seal.LostOutcomeStartTs != 0 && s.isInLostRange(id.StartTS)
 	return record.AbortReason.GetIsOutcomeUnknown() || isInLostRange && record.State == wire.TxnState_ABORTED && s.HoldsKey(id.Primary)
 }
 
