@@ -36,6 +36,7 @@ func collectMetrics(config Config, output chan<- prometheus.Metric) {
 	status, nodeMetrics := config.GetStatus(), emitter{output: output}
 	nodeMetrics.emitFlag("ready", "Whether /readyz succeeds.", isReady(status))
 	nodeMetrics.emitGauge("cluster_map_version", "Version of the node's cluster map.", float64(status.Report.MapVersion))
+	nodeMetrics.emitGauge("group_count", "Shards of the cluster, plus 1 for the metadata group.", float64(status.GroupCount))
 	nodeMetrics.emitResources(config.GetResources())
 	if disk := status.Report.Disk; disk != nil {
 		nodeMetrics.emitDisk(disk)
@@ -46,6 +47,7 @@ func collectMetrics(config Config, output chan<- prometheus.Metric) {
 	}
 	for _, replica := range status.Report.Replicas {
 		groupMetrics := emitter{output: output, labels: prometheus.Labels{"group": strconv.Itoa(int(replica.Status.Group))}}
+		groupMetrics.emitFlag("replica_is_leader", "Whether the replica leads and serves.", replica.Status.Serving && !replica.Shard.GetIsClosed())
 		groupMetrics.emitReplica(replica.Status)
 		if replica.Shard != nil {
 			groupMetrics.emitShard(replica.Shard)
@@ -82,7 +84,6 @@ func (e emitter) emitDisk(disk *wire.DiskSpace) {
 }
 
 func (e emitter) emitReplica(status *wire.ReplicaStatus) {
-	e.emitFlag("replica_is_leader", "Whether the replica leads and serves.", status.Serving)
 	e.emitFlag("replica_has_leader", "Whether the replica knows a leader.", status.LeaderNodeId != 0)
 	e.emitFlag("replica_is_recovering", "Whether the replica's log is unconfirmed since its start.", status.Recovering)
 	// A whole term has more bits than a float64.

@@ -73,6 +73,8 @@ type Status struct {
 	// IsReady is true if the node is initialized, not stalled and not shutting down, and each replica that
 	// the map assigns to it is a trusted voter and knows a leader.
 	IsReady bool
+	// GroupCount counts the shards and the metadata group of the node's map.
+	GroupCount int
 }
 
 // Start recovers the node from its storage. A node that belongs to no cluster waits for init, or

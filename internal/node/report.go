@@ -76,7 +76,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Status: status, Shard: reportsByGroup[status.Group]})
 		}
 		slices.SortFunc(report.Replicas, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Status.Group, b.Status.Group) })
-		n.status.Store(&Status{Report: report, CollectedAt: time.Now(), IsReady: isReady(n.ClusterMap(), report)})
+		n.status.Store(&Status{Report: report, CollectedAt: time.Now(), IsReady: isReady(n.ClusterMap(), report), GroupCount: len(n.ClusterMap().Groups)})
 		done(report)
 	}
 	host.GetStatus(func(result []*wire.ReplicaStatus) {
