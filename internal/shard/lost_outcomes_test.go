@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 )
 
@@ -20,7 +19,7 @@ func (h *harness) recoverWithLoss(generation uint64, startTS, horizon keyspace.T
 
 func TestSecondLossKeepsTheOutcomesBetweenTheRanges(t *testing.T) {
 	h := newHarness(t)
-	h.applyClusterVersion(clusterversion.Version5)
+	h.applyVersion5()
 	h.recoverWithLoss(1, 100, 200)
 	require.Equal(t, "abort 250: aborted", h.runScriptLine("abort txn=250"))
 	h.recoverWithLoss(2, 300, 400)

@@ -11,8 +11,8 @@ import (
 	"github.com/primakv/primakv/test/knownbug"
 )
 
-func (h *harness) applyClusterVersion(version clusterversion.Version) {
-	entry, err := (&wire.ShardEntry{Commands: []*wire.ShardCommand{{ClusterVersion: version}}}).MarshalVT()
+func (h *harness) applyVersion5() {
+	entry, err := (&wire.ShardEntry{Commands: []*wire.ShardCommand{{ClusterVersion: clusterversion.Version5}}}).MarshalVT()
 	require.NoError(h.t, err)
 	h.leader.Apply(entry, false)
 	h.follower.Apply(entry, false)
@@ -20,7 +20,7 @@ func (h *harness) applyClusterVersion(version clusterversion.Version) {
 
 func TestLeaderThatStartsFromACheckpointKnowsTheRegisteredReads(t *testing.T) {
 	h := newHarness(t)
-	h.applyClusterVersion(clusterversion.Version5)
+	h.applyVersion5()
 	h.registerRead(10, 1)
 	h.registerRead(10, 2)
 	h.registerRead(30, 1)
@@ -36,7 +36,7 @@ func TestLeaderThatStartsFromACheckpointKnowsTheRegisteredReads(t *testing.T) {
 
 func TestCheckpointKeepsTheFloorOfForgottenReads(t *testing.T) {
 	h := newHarness(t)
-	h.applyClusterVersion(clusterversion.Version5)
+	h.applyVersion5()
 	h.registerRead(10, 1)
 	h.registerRead(20, 1)
 	h.follower.registeredReads.ExpireThrough(10)
@@ -48,7 +48,7 @@ func TestCheckpointKeepsTheFloorOfForgottenReads(t *testing.T) {
 
 func TestNextLeaderCanCompleteACommitThatOmitsAToken(t *testing.T) {
 	h := newHarness(t)
-	h.applyClusterVersion(clusterversion.Version5)
+	h.applyVersion5()
 	h.registerRead(10, 1)
 	h.electLeader()
 	var violation error
