@@ -6,7 +6,9 @@
 
 **Cause.** Freed blocks first refill the reserved ones, which far exceed the ballast.
 
+A program that keeps writing has the same effect: it can take each block that the ballast frees before the node does.
+
 **Why it is open.** The node would have to write into the ballast's own blocks, by renaming parts of it to its new files. The log could use such files, but Pebble takes the size of a table for its end,
 and its manifest is appended to. That was not attempted. `tune2fs -m 0`, or a volume that root does not write to, avoids the bug.
 
-**Test.** `TestStartUsesTheBallastAfterRootHasFilledTheDisk` is expected to fail.
+**Test.** `TestStartUsesTheBallastAfterRootHasFilledTheDisk` and `TestWriteUsesTheBallastBesideAProgramThatKeepsWriting` are expected to fail.
