@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
@@ -13,21 +15,32 @@ type Timestamp = uint64
 // TxnID identifies a transaction and its cluster. Any other cluster refuses it with ErrInvalidArgument.
 // Its text form is safe in URLs and shell commands, and has a checksum.
 //
-// An ID that was built from the exported fields names no cluster. A cluster that was restored from a
-// backup accepts it only if it has its record.
+// An ID whose exported fields the caller has set or changed names no cluster. A cluster that was restored from a
+// backup accepts it only if it has its record. Its Primary may be wrong, so an abort of a transaction without a record
+// is reported only while all shards are available.
 type TxnID struct {
 	StartTS Timestamp // The timestamp of the transaction's snapshot.
 	Primary []byte    // The key whose shard records the outcome.
 
 	cluster        coordinator.ClusterTag
 	isPrimaryFirst bool
+	fieldsHash     uint64 // Of the StartTS and Primary to which cluster and isPrimaryFirst apply.
 }
 
 func exportTxnID(id coordinator.TxnID) TxnID {
-	return TxnID{StartTS: id.StartTS, Primary: id.Primary, cluster: id.Cluster, isPrimaryFirst: id.IsPrimaryFirst}
+	exported := TxnID{StartTS: id.StartTS, Primary: id.Primary}
+	if id.Cluster != 0 {
+		exported.cluster, exported.isPrimaryFirst, exported.fieldsHash = id.Cluster, id.IsPrimaryFirst, exported.hashFields()
+	}
+	return exported
 }
 
+func (id TxnID) hashFields() uint64 { return xxh3.HashSeed(id.Primary, id.StartTS) }
+
 func (id TxnID) unwrap() coordinator.TxnID {
+	if id.fieldsHash != id.hashFields() {
+		return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary}
+	}
 	return coordinator.TxnID{StartTS: id.StartTS, Primary: id.Primary, Cluster: id.cluster, IsPrimaryFirst: id.isPrimaryFirst}
 }
 

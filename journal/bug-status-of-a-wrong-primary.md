@@ -9,12 +9,14 @@ A refused `Abort` with that ID also leaves a rollback marker there, but is not n
 and fails with `ErrWrongPrimary` if one has a prepared or committed record of that start timestamp. The real primary keeps its record for the outcome retention.
 A secondary's rollback marker no longer refuses an inspection with another primary, so a wrong `Abort` cannot make the right ID fail.
 
-**What remains.** If the real primary's shard is unreachable, the answer is still aborted. The reachable shards are then in the same state as for a right ID whose transaction
-aborted without a record, so no rule can tell the two apart. An error for both would take the outcome from correct callers whenever any shard is down, right after
-their `Abort` has returned it. A checksum in the ID does not help one that a caller builds from its fields.
-The IDs of gateway transactions are not checked: their text has a checksum, and `GetOutcome` promises to need one shard. Only a Go program that parses one and changes `Primary` can get the wrong answer.
+**While the real primary's shard was unreachable**, the answer was still aborted, also from `Abort` and `Resolve`, with `ErrCleanupPending`. I had argued that no rule can tell that from a
+right ID whose transaction aborted without a record. The shards cannot, but the ID can: one that the cluster has issued has the right primary.
 
-**Tests.** `TestGetStatusRefusesAWrongPrimaryWhoseShardHasNoRecord` and `TestMarkerOfAnotherPrimaryDoesNotRefuseAnInspection` failed before.
-`TestGetStatusRefusesAWrongPrimaryWhileTheRightOneIsUnavailable` is an expected failure.
+- An ID that names no cluster was built by its caller. Its abort is reported only if a record lists the participants, or every shard has answered. Otherwise the call fails with that shard's error.
+- A `TxnID` keeps a hash of its exported fields, and names no cluster once they have changed. That also covers the ID of a gateway transaction. The text form has a checksum.
+
+**Tests.** `TestGetStatusRefusesAWrongPrimaryWhoseShardHasNoRecord`, `TestMarkerOfAnotherPrimaryDoesNotRefuseAnInspection`, `TestGetStatusRefusesAWrongPrimaryWhileTheRightOneIsUnavailable` and
+`TestChangedTxnIDNamesNoCluster` failed before. `TestAbortRefusesAWrongPrimaryWhileTheRightOneIsUnavailable` covers `Abort`, and `TestOutcomeOfAnIssuedIDNeedsOnlyItsPrimary` the issued IDs.
 
 **Cost.** `GetStatus` of a transaction that aborted without a record sends one request to each shard, and waits until each has answered or is known to be unreachable.
+With a built ID, it fails while any shard is unavailable, even if the primary is right.

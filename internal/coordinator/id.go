@@ -58,7 +58,7 @@ func CutClusterTag(data []byte) (tag ClusterTag, rest []byte) {
 type TxnID struct {
 	StartTS keyspace.Timestamp
 	Primary []byte
-	// Cluster is 0 in an ID that a caller built. A cluster that was restored from a backup accepts such
+	// Cluster is 0 in an ID that a caller built or changed. A cluster that was restored from a backup accepts such
 	// an ID only if its primary record exists.
 	Cluster ClusterTag
 	// IsPrimaryFirst marks a transaction that commits only after Resume, and so prewrites no secondary before it has

@@ -23,7 +23,7 @@ type recovery struct {
 	shards []keyspace.GroupID   // The shards that were named or that a record lists. Ascending.
 	done   func(Outcome, error) // Nil once called.
 
-	hasAllParticipants bool // shards includes every shard that can get a prewrite.
+	hasAllParticipants bool // A commit or a record has listed the participants, and shards includes them.
 	skipsUnreachable   bool // A request to a secondary is cancelled once its shard is unreachable.
 
 	isCommit  bool // The request is CommitPrepared, which somebody else may also have sent.
@@ -107,10 +107,16 @@ func (c *Coordinator) GetStatus(id TxnID, done func(Outcome, error)) Task {
 	})
 }
 
-// checkPrimary calls nextStep unless a reachable shard has a record of r.id.StartTS with another primary. A shard that
-// never had a lock of the transaction reports an abort for a wrong primary as it does for the right one.
+// mayHaveWrongPrimary reports whether a caller has built r.id, and no record has confirmed its primary. A shard that
+// never had a lock of the transaction reports an abort for a wrong primary as it does for the right one, so that
+// abort is the outcome only once every other shard has answered.
+func (r *recovery) mayHaveWrongPrimary() bool {
+	return r.id.Cluster != r.clusterTag && !r.hasAllParticipants
+}
+
+// checkPrimary calls nextStep unless a shard has a record of r.id.StartTS with another primary.
 func (r *recovery) checkPrimary(nextStep func()) {
-	r.skipsUnreachable = true // The outcome of a right ID must not depend on the other shards.
+	r.skipsUnreachable = !r.mayHaveWrongPrimary() // The outcome of an issued ID must not depend on the other shards.
 	primaryShard := r.locateKey(r.id.Primary)
 	shards := slices.DeleteFunc(r.listShards(), func(shard keyspace.GroupID) bool { return shard == primaryShard })
 	pendingCount := len(shards)
@@ -119,7 +125,7 @@ func (r *recovery) checkPrimary(nextStep func()) {
 	}
 	for _, shard := range shards {
 		r.callSecondary(newInspectRequest(shard, r.id), func(response *wire.Response) {
-			if response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY {
+			if response.Error.GetCode() == wire.ErrorCode_WRONG_PRIMARY || response.Error != nil && r.mayHaveWrongPrimary() {
 				r.fail(convertError(shard, response.Error))
 			} else if pendingCount--; pendingCount == 0 {
 				nextStep()
@@ -181,7 +187,7 @@ func (r *recovery) addPossibleParticipants() (added []keyspace.GroupID) {
 	if r.outcome.State != Aborted || r.hasAllParticipants || r.id.IsPrimaryFirst {
 		return nil
 	}
-	return r.addParticipants(r.listShards())
+	return r.addShards(r.listShards())
 }
 
 // newRecoveryAbortRequest omits an incomplete list of participants, which a later recovery would take as complete.
@@ -421,8 +427,8 @@ func (r *recovery) reportCleanup(cleanupErr error) {
 	switch {
 	case cleanupErr == nil:
 		r.report(r.outcome, r.refusal)
-	case errors.Is(cleanupErr, ErrWrongPrimary):
-		// The record that answered as the primary is not the transaction's.
+	case errors.Is(cleanupErr, ErrWrongPrimary), r.outcome.State == Aborted && r.mayHaveWrongPrimary():
+		// The record that answered as the primary is not, or may not be, the transaction's.
 		r.report(Outcome{}, cleanupErr)
 	default:
 		r.report(r.outcome, errors.Join(r.refusal, newCleanupPendingError(r.id, cleanupErr)))

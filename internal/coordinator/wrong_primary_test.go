@@ -1,14 +1,12 @@
 package coordinator
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // startStatusQuery answers a GetStatus for the primary key1 with response.
@@ -44,15 +42,58 @@ func TestGetStatusReportsAnAbortThatNoShardContradicts(t *testing.T) {
 	}
 }
 
+// startWithBuiltID passes an ID that names no cluster to startCall, and answers the check for a restore.
+func (h *harness) startWithBuiltID(startCall func(TxnID, *result)) *result {
+	h.coordinator.clusterTag = NewClusterTag("cluster")
+	started := h.newResult()
+	startCall(TxnID{StartTS: keyspace.TimestampStep, Primary: key1}, started)
+	h.answer(emptyResponse, "setrestorestate@0")
+	return started
+}
+
+func TestGetStatusReportsAnAbortOfABuiltIDThatAllShardsConfirm(t *testing.T) {
+	h := newHarness(t)
+	status := h.startWithBuiltID(func(id TxnID, r *result) { h.coordinator.GetStatus(id, r.setOutcome) })
+	h.answer(newStatus(wire.TxnState_ABORTED, 0), "getstatus@1")
+	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@2", "inspectlock@3", "inspectlock@4")
+	status.expect()
+	require.Equal(t, Aborted, status.outcome.State)
+}
+
 func TestGetStatusRefusesAWrongPrimaryWhileTheRightOneIsUnavailable(t *testing.T) {
 	h := newHarness(t)
-	status := h.startStatusQuery(false, newStatus(wire.TxnState_ABORTED, 0))
+	status := h.startWithBuiltID(func(id TxnID, r *result) { h.coordinator.GetStatus(id, r.setOutcome) })
+	h.answer(newStatus(wire.TxnState_ABORTED, 0), "getstatus@1")
 	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@2", "inspectlock@3")
 	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "inspectlock@4")
 	require.True(t, status.isDone)
-	var violation error
-	if status.outcome.State == Aborted {
-		violation = errors.New("GetStatus reports an abort, although shard 4 may have the commit under another primary")
-	}
-	knownbug.Expect(t, violation)
+	status.expect(ErrUnavailable)
+	require.Equal(t, Pending, status.outcome.State, "shard 4 may have the commit under another primary")
+}
+
+func TestAbortRefusesAWrongPrimaryWhileTheRightOneIsUnavailable(t *testing.T) {
+	h := newHarness(t)
+	aborted := h.startWithBuiltID(func(id TxnID, r *result) { h.coordinator.Abort(id, nil, r.setOutcome) })
+	h.answer(newStatus(wire.TxnState_ABORTED, 0), "abort@1")
+	h.answer(newStatus(wire.TxnState_ABORTED, 0), "finalize(ABORTED)@2", "finalize(ABORTED)@3")
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "finalize(ABORTED)@4")
+	aborted.expect(ErrUnavailable)
+	require.Equal(t, Pending, aborted.outcome.State, "shard 4 may have the commit under another primary")
+}
+
+func TestOutcomeOfAnIssuedIDNeedsOnlyItsPrimary(t *testing.T) {
+	h := newHarness(t)
+	h.coordinator.clusterTag = NewClusterTag("cluster")
+	id, status, aborted := h.coordinator.newTxnID(keyspace.TimestampStep, key1), h.newResult(), h.newResult()
+	h.coordinator.GetStatus(id, status.setOutcome)
+	h.answer(newStatus(wire.TxnState_ABORTED, 0), "getstatus@1")
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "inspectlock@2", "inspectlock@3", "inspectlock@4")
+	status.expect()
+	require.Equal(t, Aborted, status.outcome.State)
+
+	h.coordinator.Abort(id, nil, aborted.setOutcome)
+	h.answer(newStatus(wire.TxnState_ABORTED, 0), "abort@1")
+	h.answer(newFailure(wire.ErrorCode_UNAVAILABLE), "finalize(ABORTED)@2", "finalize(ABORTED)@3", "finalize(ABORTED)@4")
+	aborted.expect(ErrCleanupPending)
+	require.Equal(t, Aborted, aborted.outcome.State)
 }
