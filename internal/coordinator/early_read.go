@@ -19,11 +19,10 @@ import (
 const maxEarlyKeyCount = 64
 
 // mayReadEarly requires a commit that checks every read, and a rerun, which does not read early, after a
-// failed confirmation. The first holder of spans reads early too, which saves its queue a round trip.
+// failed confirmation.
 func (t *Txn) mayReadEarly() bool {
 	options := &t.options
-	isEarlyAttempt := options.Retry.Attempt == 0 || options.Retry.Attempt == 1 && t.queue.priority != 0
-	return !t.hasReadEarly && !t.isReleased && options.UsesRetry && isEarlyAttempt && !options.ReadOnly && !options.SnapshotIsolation
+	return !t.hasReadEarly && !t.isReleased && options.UsesRetry && options.Retry.Attempt == 0 && !options.ReadOnly && !options.SnapshotIsolation
 }
 
 func (r *readRound) readEarly() {

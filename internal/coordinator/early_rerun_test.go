@@ -6,10 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
-// See journal/bug-second-attempt-reads-early.md.
 func TestSecondAttemptReadsItsSnapshot(t *testing.T) {
 	h := newHarness(t)
 	first := h.put(h.readEarly(h.beginLazily(), key1), key1, key2)
@@ -22,16 +20,11 @@ func TestSecondAttemptReadsItsSnapshot(t *testing.T) {
 	begun.expect()
 	h.skipSent()
 
-	var violation error
 	_, fetched := h.startRead(second, key1)
-	if h.expectSent("read@1")[0].GetRead().Ts == 0 {
-		h.answer(newValidValue("early", 1, h.oracleTS-1), "read@1")
-		fetched.expect()
-		confirmed := h.newResult()
-		second.ConfirmReads(confirmed.set)
-		h.answer(newValues(&wire.Value{Value: []byte("changed"), Found: true}), "read@1")
-		require.ErrorIs(t, confirmed.err, ErrConflict)
-		violation = confirmed.err
-	}
-	knownbug.Expect(t, violation)
+	readTS := h.expectSent("read@1")[0].GetRead().Ts
+	require.NotZero(t, readTS, "the read is early")
+	require.Equal(t, second.ID().StartTS, readTS)
+	h.answer(newValues(&wire.Value{Value: []byte("changed"), Found: true}), "read@1")
+	fetched.expect()
+	require.False(t, second.HasUnconfirmedRead())
 }
