@@ -38,7 +38,8 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 // whose Prepare has returned stays prepared, for any other client to decide.
 //
 // First, Close ends the calls of jobqueue's WaitAndClaim, and waits up to 10 s for the release of the claims that they have
-// not returned. If that wait times out, Close still closes c, and returns ErrUnavailable: those claims may count as attempts.
+// not returned. If that wait times out, Close still closes c, and returns ErrUnavailable. The releases then continue on
+// connections of their own, and the claims count as attempts only if the process exits first.
 func (c *Client) Close() error {
 	defer c.unwrap().Close()
 	if err := c.unwrap().WaitForCloseDelays(); err != nil {
@@ -55,7 +56,7 @@ func (c *Client) Close() error {
 // ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
 // therefore have no effects outside the transaction that are unsafe to repeat.
 //
-// The first read of the first two attempts may precede the snapshot's timestamp. If a concurrent
+// The first read of the first attempt may precede the snapshot's timestamp. If a concurrent
 // commit makes it differ from that snapshot, a later read may fail with ErrConflict, and Update reruns fn
 // even if it wrote nothing or returned an error.
 //

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
-	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/testcluster"
 )
 
@@ -97,7 +96,7 @@ func TestClosedClientUsesNoAttempt(t *testing.T) {
 	}
 }
 
-// See bug-job-deleted-before-its-release.md. A lock on the job blocks the release, as an outage of its shard would.
+// A lock on the job blocks the release, as an outage of its shard would.
 func TestReleaseOutlastsTheTimeoutOfClose(t *testing.T) {
 	t.Parallel()
 	worker, observer := startClients(t)
@@ -114,10 +113,13 @@ func TestReleaseOutlastsTheTimeoutOfClose(t *testing.T) {
 	require.ErrorIs(t, worker.Close(), primakv.ErrUnavailable)
 	require.ErrorIs(t, <-result, primakv.ErrClosed)
 	require.NoError(t, holder.Rollback(t.Context()))
-	job, err := f.getJob()
-	require.NoError(t, err)
-	if job.Attempt > 0 {
-		err = fmt.Errorf("no worker has received the job, and its Attempt is %d", job.Attempt)
-	}
-	knownbug.Expect(t, err)
+	require.ErrorIs(t, worker.View(t.Context(), func(txn *primakv.Txn) error {
+		_, err := f.queue.GetJob(t.Context(), txn, id)
+		return err
+	}), primakv.ErrClosed)
+	require.Eventually(t, func() bool {
+		job, err := f.getJob()
+		return err == nil && job.Attempt == 0
+	}, 30*time.Second, 10*time.Millisecond, "no worker has received the job")
+	f.requireJob(Ready, 0)
 }

@@ -67,7 +67,7 @@ func (c *claimCall) commitRenewal(ctx context.Context, claimed []ClaimedJob) (re
 	return renewed, omitted
 }
 
-// startReleases commits releaseJob for each job, through any outage, until a Close of the client times out. Each
+// startReleases commits releaseJob for each job, through any outage, also after a Close of the client. Each
 // job has its own transaction, so that it waits for no shard of another.
 func (c *claimCall) startReleases(claimed ...ClaimedJob) {
 	for _, job := range claimed {
@@ -82,18 +82,36 @@ func (c *claimCall) startReleases(claimed ...ClaimedJob) {
 // commitRelease returns false if it may have written nothing, and a later call may succeed.
 func (c *claimCall) commitRelease(claimed ClaimedJob) (isFinal bool) {
 	ctx := context.Background()
-	err := c.client.Update(ctx, func(txn *primakv.Txn) error { return c.queue.releaseJob(ctx, txn, claimed, time.Now()) })
+	err := c.callOpenClient(func(client claimClient) error {
+		return client.Update(ctx, func(txn *primakv.Txn) error { return c.queue.releaseJob(ctx, txn, claimed, time.Now()) })
+	})
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
-		return settleTxn(c.client, unknown.ID) == primakv.Committed
+		return c.settleTxn(unknown.ID) == primakv.Committed
 	}
 	finalErrors := []error{nil, primakv.ErrClosed, primakv.ErrTooLarge, ErrCorrupt}
 	return slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(err, final) })
 }
 
-// settleTxn aborts the transaction id unless it has committed. It returns neither state if client is closed, or the outcome has expired.
-func settleTxn(client claimClient, id primakv.TxnID) primakv.State {
+// callOpenClient runs call, which must be idempotent, on c.client. Once that is closed, it uses the successor of c.delayedClient.
+func (c *claimCall) callOpenClient(call func(claimClient) error) error {
+	if err := call(c.client); !errors.Is(err, primakv.ErrClosed) || c.delayedClient == nil {
+		return err
+	}
+	successor, err := c.delayedClient.GetSuccessor()
+	if err != nil {
+		return err
+	}
+	return call((*primakv.Client)(successor))
+}
+
+// settleTxn aborts the transaction id unless it has committed. It returns neither state if the outcome has expired.
+func (c *claimCall) settleTxn(id primakv.TxnID) primakv.State {
 	for ; ; time.Sleep(repeatDelay) {
-		outcome, err := client.Abort(context.Background(), id)
+		var outcome primakv.Outcome
+		err := c.callOpenClient(func(client claimClient) (err error) {
+			outcome, err = client.Abort(context.Background(), id)
+			return err
+		})
 		if errors.Is(err, primakv.ErrTxnCommitted) {
 			return primakv.Committed
 		}

@@ -39,7 +39,8 @@ func (q *Queue) WaitAndClaim(ctx context.Context, client *primakv.Client, tenant
 
 // claimUntilClose delays the Close of client until c has returned or released each job that it has leased.
 func (c *claimCall) claimUntilClose(ctx context.Context, client *primakv.Client, tenant string, limit int) ([]ClaimedJob, error) {
-	closing, finishDelay, err := (*internalclient.Client)(client).DelayClose()
+	c.delayedClient = (*internalclient.Client)(client)
+	closing, finishDelay, err := c.delayedClient.DelayClose()
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +112,8 @@ type claimClient interface {
 type claimCall struct {
 	queue  *Queue
 	client claimClient
+	// delayedClient is set by claimUntilClose, which holds a delay of its Close until the releases have ended.
+	delayedClient *internalclient.Client
 	// commitAllowance lengthens the next leases. Without it, the call would not end if every commit took over half of LeaseDuration.
 	commitAllowance time.Duration
 	claimedAt       time.Time // The start of the leases of the latest claim.
@@ -135,7 +138,7 @@ func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, l
 	leased := slices.DeleteFunc(claimed, func(job ClaimedJob) bool { return job.Job.State == Dead })
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
 		c.releases.Go(func() {
-			if settleTxn(c.client, unknown.ID) != primakv.Aborted {
+			if c.settleTxn(unknown.ID) != primakv.Aborted {
 				c.startReleases(leased...)
 			}
 		})

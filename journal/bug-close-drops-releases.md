@@ -11,8 +11,9 @@
 
 **Not chosen.** A longer wait in `WaitAndClaim` would delay every cancellation during an outage, and miss the releases of calls that have returned other jobs.
 
-**Still open.** If the outage outlasts those 10 s, the attempt can count. An unbounded wait would hang a shutdown. `TestReleaseOutlastsTheTimeoutOfClose` requires the error, and is an expected failure for the attempt.
+**If the outage outlasted those 10 s**, the attempt still counted, although the process ran. An unbounded wait would hang a shutdown. The releases now continue on a second client,
+which accepts only the same cluster and is closed after the last of them. `TestReleaseOutlastsTheTimeoutOfClose` failed before. A process that exits [cannot release](bug-job-deleted-before-its-release.md).
 
 **Test.** `TestClosedClientUsesNoAttempt` closes a real client, and reads the job through another. Its three cases failed without the wait.
 
-**Cost.** `Close` can take 10 s longer during an outage, and can return an error. Each call of `WaitAndClaim` has one more context and goroutine.
+**Cost.** `Close` can take 10 s longer during an outage, and can return an error. After that error, the process keeps dialing the endpoints until the releases have ended. Each call of `WaitAndClaim` has one more context and goroutine.

@@ -26,6 +26,7 @@ transaction was then `Ready` beside its replacement (`TestLateRelease`, "restore
 
 - A release [no longer gives up](bug-release-gives-up-after-a-pause.md), and the example workers [release too](bug-example-workers-ignore-releases.md).
 - A job with the largest payload of an earlier version has no space for `UncountedClaims`, so its release failed. It now gets a further attempt: its `MaxAttempts` rises, and its `Attempt` keeps the claim. The case of `TestLateRelease` failed before.
+- A release [outlasts `Close`](bug-close-drops-releases.md).
 - The sample worker never deleted dead jobs, which left the choice of a retention to its readers. It now keeps them for a week.
 
-**Tests.** `TestJobOutlivesItsDeletionBeforeARelease` is an expected failure. So is `TestReleaseOutlastsTheTimeoutOfClose`, for an outage that outlasts the wait of `Close`.
+**Test.** `TestJobOutlivesItsDeletionBeforeARelease` is an expected failure.

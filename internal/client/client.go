@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"iter"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,7 +54,16 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	if err := checkEndpoints(endpoints); err != nil {
 		return nil, err
 	}
+	return openCluster(ctx, slices.Clone(endpoints), poolConfig, nil)
+}
+
+// openCluster connects only to the cluster clusterID, unless that is nil.
+func openCluster(ctx context.Context, endpoints []string, poolConfig transport.PoolConfig, clusterID *string) (*Client, error) {
 	c := new(Client)
+	c.clusterID.Store(clusterID)
+	c.closeDelays.openSuccessor = func() (*Client, error) {
+		return openCluster(context.Background(), endpoints, poolConfig, c.clusterID.Load())
+	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.closeDelays.closing, c.closeDelays.startClosing = context.WithCancel(c.lifetime)
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID

@@ -18,6 +18,10 @@ type closeDelays struct {
 	pending      sync.WaitGroup
 	closing      context.Context
 	startClosing context.CancelFunc
+
+	openSuccessor  func() (*Client, error)
+	successorMutex sync.Mutex
+	successor      *Client // Nil until GetSuccessor has succeeded.
 }
 
 // DelayClose makes WaitForCloseDelays wait until finish is called. closing ends when that wait starts, and DelayClose then fails.
@@ -46,4 +50,21 @@ func (c *Client) WaitForCloseDelays() error {
 	case <-time.After(closeDelayTimeout):
 		return fmt.Errorf("%w: timeout after %v", coordinator.ErrUnavailable, closeDelayTimeout)
 	}
+}
+
+// GetSuccessor returns a client of the same cluster, for the delays that have outlasted Close. The caller must hold a delay,
+// because the successor is closed when the last one has finished.
+func (c *Client) GetSuccessor() (*Client, error) {
+	d := &c.closeDelays
+	d.successorMutex.Lock()
+	defer d.successorMutex.Unlock()
+	if d.successor == nil {
+		successor, err := d.openSuccessor()
+		if err != nil {
+			return nil, err
+		}
+		d.successor = successor
+		go func() { d.pending.Wait(); successor.Close() }()
+	}
+	return d.successor, nil
 }
