@@ -22,3 +22,8 @@ func (q *Queue) AuditJobs(ctx context.Context, client *primakv.Client) (repairSu
 	})
 	return func() error { return q.repairSuspects(ctx, client, audit.suspects) }, err
 }
+
+// DiscoverPartitions runs the task that RequeueStalled starts for partition 0.
+func (q *Queue) DiscoverPartitions(ctx context.Context, client *primakv.Client) error {
+	return q.storeLegacyPartitionCounts(ctx, client)
+}

@@ -26,7 +26,7 @@ func (q *Queue) GetJob(ctx context.Context, txn *primakv.Txn, id ID) (Job, error
 
 // GetCounts returns the exact number of jobs of tenant in each state in the snapshot of txn. If an earlier version wrote
 // the queue, it runs Migrate in the background, and returns primakv.ErrUnavailable, which View and Update retry, for
-// a snapshot in which that has not finished.
+// a snapshot in which that has not finished. On a queue that the first version has written, it always needs all shards.
 func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
 	if err := q.checkTenant(tenant); err != nil {
 		return Counts{}, err
@@ -83,7 +83,7 @@ func (q *Queue) readMigratedPartitionCount(ctx context.Context, txn *primakv.Txn
 	keys := [][]byte{q.keys.PartitionCount(tenant)}
 	// In an earlier snapshot, a read of the marker would only make txn conflict with the migration.
 	if migratedTS := cluster.migratedTS.Load(); migratedTS != 0 && getClientTxn(txn).ReadsAfter(migratedTS) {
-		keys = append(keys, q.keys.Marker())
+		keys = append(keys, q.keys.Marker(), q.keys.LegacyFlag())
 	}
 	values, err := txn.BatchGet(ctx, keys)
 	if err != nil {
@@ -91,7 +91,17 @@ func (q *Queue) readMigratedPartitionCount(ctx context.Context, txn *primakv.Txn
 	}
 	partitionCount := max(layout.DecodePartitionCount(values[0]), q.countKnownPartitions(client, tenant)) // txn may have enqueued under a later count.
 	if len(keys) > 1 {
-		if stepCount, err := q.countFinishedSteps(values[1]); err != nil || stepCount == migrationStepCount {
+		switch stepCount, err := q.countFinishedSteps(values[1]); {
+		case err != nil || stepCount == migrationStepCount && values[2] == nil:
+			return partitionCount, err
+		case stepCount == migrationStepCount:
+			// A producer of the first release may still run. It stores no count for a partition that it starts to use.
+			err := q.scanCounters(ctx, txn, true, func(counter layout.Counter, _ int64) bool {
+				if counter.Tenant == tenant {
+					partitionCount = max(partitionCount, min(counter.Partition+1, MaxPartitionCount))
+				}
+				return true
+			})
 			return partitionCount, err
 		}
 		cluster.migratedTS.Store(0)

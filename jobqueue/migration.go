@@ -124,7 +124,8 @@ func (q *Queue) hasCounter(ctx context.Context, txn Txn, isLegacy bool) (isFound
 	return isFound, err
 }
 
-func (q *Queue) listLegacyCounters(ctx context.Context, client *primakv.Client) (counters []layout.Counter, err error) {
+// discoverLegacyCounters lists the legacy counters, and stores the legacy flag if there is one.
+func (q *Queue) discoverLegacyCounters(ctx context.Context, client *primakv.Client) (counters []layout.Counter, err error) {
 	err = client.View(ctx, func(txn *primakv.Txn) error {
 		counters = nil
 		return q.scanCounters(ctx, txn, true, func(counter layout.Counter, _ int64) bool {
@@ -132,7 +133,15 @@ func (q *Queue) listLegacyCounters(ctx context.Context, client *primakv.Client) 
 			return true
 		})
 	})
-	return counters, err
+	if err != nil || len(counters) == 0 {
+		return nil, err
+	}
+	return counters, client.Update(ctx, func(txn *primakv.Txn) error {
+		if values, err := txn.BatchGet(ctx, [][]byte{q.keys.LegacyFlag()}); err != nil || values[0] != nil {
+			return err
+		}
+		return txn.Put(q.keys.LegacyFlag(), layout.EncodeInteger(1))
+	})
 }
 
 func processConcurrently[T any](ctx context.Context, items []T, process func(context.Context, T) error) error {
@@ -146,7 +155,7 @@ func processConcurrently[T any](ctx context.Context, items []T, process func(con
 
 // storeLegacyPartitionCounts stores the counts that the first release omitted. It left a counter in each partition that it used.
 func (q *Queue) storeLegacyPartitionCounts(ctx context.Context, client *primakv.Client) error {
-	counters, err := q.listLegacyCounters(ctx, client)
+	counters, err := q.discoverLegacyCounters(ctx, client)
 	if err != nil {
 		return err
 	}
@@ -164,7 +173,7 @@ func (q *Queue) storeLegacyPartitionCounts(ctx context.Context, client *primakv.
 // replaceLegacyCounters repairs the indexes and the counts, and only then deletes the legacy counters. The first release accepted
 // a duplicate Enqueue, which added to a counter and either rewrote an entry or left a stale one.
 func (q *Queue) replaceLegacyCounters(ctx context.Context, client *primakv.Client) error {
-	counters, err := q.listLegacyCounters(ctx, client)
+	counters, err := q.discoverLegacyCounters(ctx, client)
 	if err != nil || len(counters) == 0 {
 		return err
 	}
