@@ -40,7 +40,7 @@ func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now ti
 
 // DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
 // The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
-// On a recovered cluster, it reads the record of an entry that may precede the recovery, and returns that error if they disagree.
+// On a recovered or restored cluster, it reads the record of an entry that may precede that, and returns that error if they disagree.
 func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()
@@ -50,7 +50,9 @@ func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 		return err
 	}
 	stored := q.locateSharedEntry(entry)
-	if q.mayPrecedeRecovery(txn, entry) {
+	if needsRead, err := q.mayPrecedeRecovery(ctx, txn, entry); err != nil {
+		return err
+	} else if needsRead {
 		values, err := txn.BatchGet(ctx, q.listRecordKeys(nil, stored))
 		if err != nil {
 			return err

@@ -1,7 +1,10 @@
 package jobqueue
 
 import (
+	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
@@ -29,6 +32,7 @@ func pinGeneration(txn Txn) generationID {
 // generationState is what a Queue has learned in one generation.
 type generationState struct {
 	firstUsedAt time.Time
+	isRestored  atomic.Pointer[bool] // Nil until mayPrecedeRecovery has needed it.
 
 	mutex        sync.RWMutex
 	storedCounts map[string]int // Lower bounds of the committed partition counts, by tenant.
@@ -58,11 +62,23 @@ func (s *generationState) recordStoredCount(tenant string, count int) {
 	s.storedCounts[tenant] = max(s.storedCounts[tenant], count)
 }
 
-// mayPrecedeRecovery reports whether a recovery may have separated entry from its record.
-func (q *Queue) mayPrecedeRecovery(txn Txn, entry Entry) bool {
-	if getClientTxn(txn) == nil { // It may be unable to read.
-		return false
+// mayPrecedeRecovery reports whether a recovery may have separated entry from its record: one of this cluster, or of the source of its restore.
+func (q *Queue) mayPrecedeRecovery(ctx context.Context, txn Txn, entry Entry) (bool, error) {
+	target := getClientTxn(txn)
+	if target == nil { // It may be unable to read.
+		return false, nil
 	}
 	id := pinGeneration(txn)
-	return id.generation > 0 && entry.Time.Before(q.getGeneration(id).firstUsedAt)
+	generation := q.getGeneration(id)
+	if isOlder := entry.Time.Before(generation.firstUsedAt); !isOlder || id.generation > 0 {
+		return isOlder, nil
+	}
+	if generation.isRestored.Load() == nil {
+		state, err := target.GetClient().GetRestoreState(ctx)
+		if err != nil {
+			return false, fmt.Errorf("read the restore state: %w", err)
+		}
+		generation.isRestored.Store(new(state.Version != 0))
+	}
+	return *generation.isRestored.Load(), nil
 }

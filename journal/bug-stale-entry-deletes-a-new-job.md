@@ -7,10 +7,12 @@
 **Cause.** A `Finished` or `Dead` entry was trusted without its record. `DeleteIf` did the same, and `Complete` trusted a lease likewise, so it could finish a new job that had not run.
 
 **Fix.** `DeleteOldest` checks the record. `Complete` and `Retry` return `ErrLeaseLost` unless the record is `Running`.
-`DeleteIf` promises no read, so it checks only an entry that may precede a recovery: one that is older than its `Queue`'s first use of a generation above 0.
+`DeleteIf` promises no read, so it checks only an entry that may precede a recovery: one that is older than its `Queue`'s first use of a generation above 0, or of a restored cluster,
+whose backup may have been taken before `Repair`.
 
-**Tests.** `TestQueueAfterALoss` and `TestQueueAssumesNothingAcrossARecovery` failed before.
+**Tests.** `TestQueueAfterALoss`, `TestQueueAssumesNothingAcrossARecovery` and `TestDeleteIfOfAStaleEntryKeepsTheNewJobInARestoredCluster` failed before.
 
 **Cost.** `DeleteOldest` takes one more round trip and reads the payloads, so its batch ends after 4 MiB of them.
+At its first older entry, `DeleteIf` asks the metadata group whether the cluster was restored.
 
-**Limit.** Until `Repair` has run, `DeleteIf` still trusts a stale entry through a `Txn` of another implementation, which may be unable to read, and in a cluster restored from a backup of the damaged queue.
+**Limit.** Until `Repair` has run, `DeleteIf` still trusts a stale entry through a `Txn` of another implementation, which may be unable to read.
