@@ -1,11 +1,11 @@
-# A wiped node joins another cluster that has all of its seeds (open)
+# A wiped node joins another cluster that has all of its seeds (narrowed)
 
 **Found by** an independent tester (a model) of suspected bugs, from the limit in [bug-join-beside-silent-peer.md](bug-join-beside-silent-peer.md).
 
 **Symptom.** Two clusters share addresses. One seed of a production node is now a live node of staging. Its other seed restarts, and staging still has that
 address as a dead member. The node starts on an empty disk, joins staging, and serves its data.
 
-**Why no rule on these inputs is right.** The node has its flags, the answer of a live member of staging, and the silence of a dead member of staging.
+**Why no rule is right while its own cluster is down.** The node has its flags, the answer of a live member of staging, and the silence of a dead member of staging.
 A new node of staging that replaces that dead member has exactly the same inputs. The manual promises that it joins, and `--replace-after` relies on it.
 
 | attempt | result |
@@ -17,4 +17,9 @@ A new node of staging that replaces that dead member has exactly the same inputs
 
 These were reasoned, not run. `--cluster-id` gives the node the missing input. Making it mandatory for every join would be the complete fix, and would break every documented setup.
 
-**Test.** `TestWipedNodeJoinsNoOtherClusterThatHasAllItsSeeds`, an expected failure.
+**Narrowed** with the third rule, beside the present ones. A node that would be new beside a silent seed joins no earlier than 6 s after its start. If another cluster has probed it, it waits until all seeds answer.
+It remembers that probe, so a later outage of its own cluster changes nothing. The bug now needs that cluster to be down or cut off too.
+
+**Tests.** `TestWipedNodeJoinsNoOtherClusterThatHasAllItsSeeds` failed before. `TestWipedNodeOfAStoppedClusterJoinsNoOtherThatHasAllItsSeeds` is an expected failure.
+
+**Cost.** A new node beside a dead seed joins up to 6 s later. If another cluster still has its address as a member, it needs `--cluster-id`, or that seed.

@@ -60,3 +60,19 @@ func checkJoinPeers(peers []joinPeer, clusterMap *wire.ClusterMap, ownAddress st
 	}
 	return nil
 }
+
+// isNewBesideSilentPeer reports whether the node at ownAddress would be a new member of the cluster of clusterMap, although one of
+// peers has not answered. That peer may have left the cluster for another, of which this node is a wiped member.
+func isNewBesideSilentPeer(peers []joinPeer, clusterMap *wire.ClusterMap, ownAddress string) bool {
+	return placement.FindAddress(clusterMap, ownAddress) == nil && slices.ContainsFunc(peers, func(peer joinPeer) bool { return !peer.hasAnswered })
+}
+
+// checkAnnouncedClusters returns an error if announcedIDs has another cluster than clusterID.
+func checkAnnouncedClusters(announcedIDs []string, clusterID string) error {
+	for _, announcedID := range announcedIDs {
+		if announcedID != clusterID {
+			return fmt.Errorf("cluster %s knows this node's address, and may have the node in --join that does not answer, but the others are in cluster %s", announcedID, clusterID)
+		}
+	}
+	return nil
+}

@@ -19,17 +19,22 @@ const (
 	joinTimeout   = 5 * time.Second
 	// leaderWaitTimeout is how long a wiped node waits for the metadata leader, whose election may need its vote.
 	leaderWaitTimeout = time.Second
+	// announcementTimeout is the time in which a running cluster misses the reports of a node, and announces itself to it.
+	announcementTimeout = 6 * time.Second
 )
 
 // joiner is the state of a node that is not initialized.
 type joiner struct {
-	contacts    []string // The empty nodes that probed this one, the most recent last.
-	ownAliases  []string // The addresses in Join that lead to this process.
-	announcer   string   // The latest initialized node outside Join that has answered a poll.
-	pollCount   int
-	isJoining   bool       // An attempt to join is in progress.
-	lastWarning string     // Why the latest attempt failed.
-	activations []rpc.Call // Wait for the initialization.
+	contacts   []string // The empty nodes that probed this one, the most recent last.
+	ownAliases []string // The addresses in Join that lead to this process.
+	announcer  string   // The latest initialized node outside Join that has answered a poll.
+	// announcedClusterIDs holds the clusters of all announcers so far.
+	announcedClusterIDs []string
+	firstPollAt         time.Duration
+	pollCount           int
+	isJoining           bool       // An attempt to join is in progress.
+	lastWarning         string     // Why the latest attempt failed.
+	activations         []rpc.Call // Wait for the initialization.
 }
 
 func (n *Node) canJoin() bool {
@@ -48,11 +53,20 @@ func (j *joiner) addContact(address string) {
 	}
 }
 
+func (j *joiner) addAnnouncer(address, clusterID string) {
+	if j.announcer = address; !slices.Contains(j.announcedClusterIDs, clusterID) {
+		j.announcedClusterIDs = append(j.announcedClusterIDs, clusterID)
+	}
+}
+
 // pollPeers probes two peers at a time until the node belongs to a cluster, which keeps the probes
 // linear in the node count even if every node joins all others.
 func (n *Node) pollPeers() {
 	if !n.canJoin() {
 		return
+	}
+	if n.joiner.pollCount == 0 {
+		n.joiner.firstPollAt = n.loop.Now()
 	}
 	peers := slices.Concat(n.config.Join, n.joiner.contacts)
 	if nodes := n.identity.record.ClusterMap.GetNodes(); len(nodes) > 0 {
@@ -94,7 +108,7 @@ func (n *Node) probePeer(address string) {
 		case peer.Phase == wire.InitPhase_PHASE_INITIALIZED:
 			n.joiner.ownAliases = slices.DeleteFunc(n.joiner.ownAliases, func(alias string) bool { return alias == address })
 			if !slices.Contains(n.config.Join, address) {
-				n.joiner.announcer = address
+				n.joiner.addAnnouncer(address, peer.ClusterId)
 			}
 			if !n.joiner.isJoining {
 				n.beginJoin()
@@ -179,10 +193,17 @@ func (n *Node) checkCluster(peers []joinPeer, members []router.SurveyResult) {
 		return
 	}
 	clusterMap := slices.MaxFunc(members, func(a, b router.SurveyResult) int { return cmp.Compare(a.ClusterMap.Version, b.ClusterMap.Version) }).ClusterMap
-	if err := checkJoinPeers(peers, clusterMap, n.config.Address); err != nil && n.config.ClusterID == "" {
+	mayBelongElsewhere := n.config.ClusterID == "" && isNewBesideSilentPeer(peers, clusterMap, n.config.Address)
+	err := checkJoinPeers(peers, clusterMap, n.config.Address)
+	if err == nil && mayBelongElsewhere {
+		err = checkAnnouncedClusters(n.joiner.announcedClusterIDs, clusterMap.ClusterId)
+	}
+	if err != nil && n.config.ClusterID == "" {
 		n.postponeJoin(fmt.Sprintf("%v; start the nodes in --join or correct it, or set --cluster-id to the ID of the cluster that this node belongs to", err))
 	} else if err := cmp.Or(n.checkClusterVersion(clusterMap), n.config.checkZone(clusterMap)); err != nil {
 		n.config.OnFailure(err)
+	} else if mayBelongElsewhere && n.loop.Now() < n.joiner.firstPollAt+announcementTimeout {
+		n.joiner.isJoining = false
 	} else {
 		n.verifyOwnAddress(members)
 	}
