@@ -1,12 +1,16 @@
-# A page that suppresses `Referer` can request the status of an `--insecure` node
+# A page that suppresses `Referer` could request the status of an `--insecure` node
 
-**Found by** a developer (a model), by reading, as the limit of [an earlier fix](bug-status-served-to-another-site.md). No real browser was run. It stays open.
+**Found by** a developer (a model), by reading, as the limit of [an earlier fix](bug-status-served-to-another-site.md). No real browser was run.
 
 **Cause.** Browsers send `Sec-Fetch-Site` only to HTTPS and loopback URLs, and no `Origin` with a navigation or an image. A page can navigate a window
 to the node with `Referrer-Policy: no-referrer`. That request has the headers of one from the address bar.
 
-**Why it is not fixed.** The node sees only the request, so it serves both or neither, and neither removes the status page from such a node. A check of `Accept` would refuse images, but not the navigation.
+**A wrong argument.** I had concluded that the node must serve both or neither, and so lose its status page. But the address bar needs only `/`, which is a static file. The page's own request for the status has a `Referer`.
 
-**Effect.** Only a `GET` passes, since a cross-site `POST` has an `Origin`, and the profiler requires a `Referer`. The page cannot read the response. With TLS or on loopback, the request is refused.
+**Fix.** Like the profiler, `/status/cluster.json` refuses a browser's request that has neither `Sec-Fetch-Site` nor the node's own `Referer`. PowerShell, whose `User-Agent` starts like a browser's, is exempt.
 
-**Test.** `TestStatusRequestOfAPageThatSuppressesRefererIsRefused` asserts those two refusals, and is an expected failure for the `GET`.
+**Limit.** Such a page can still request the static files, `/metrics` and the health checks, or open the status page in a window. It can read none of them.
+
+**Test.** `TestStatusRequestOfAPageThatSuppressesRefererIsRefused` failed before. The case "address bar" of `TestOriginGuard` now requests `/`.
+
+**Cost.** At a plaintext address other than loopback, that JSON file cannot be opened from the address bar, and the status page needs a browser that sends `Referer`.

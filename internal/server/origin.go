@@ -13,7 +13,10 @@ import (
 	"github.com/primakv/primakv/internal/transport"
 )
 
-const profilerPath = "/debug/pprof"
+const (
+	profilerPath      = "/debug/pprof"
+	clusterStatusPath = "/status/cluster.json"
+)
 
 // originGuard refuses the requests that a browser sends for another site's page. Such a page could
 // otherwise use a loopback listener, or the browser's client certificate.
@@ -83,6 +86,8 @@ func checkUnmarkedRequest(request *http.Request) error {
 		return errors.New("requests from another site's page are refused")
 	case strings.HasPrefix(request.URL.Path, profilerPath):
 		return errors.New("a browser may open a profile at this address only through a link on the status page")
+	case request.URL.Path == clusterStatusPath && !strings.Contains(request.UserAgent(), "PowerShell/"): // Its name starts with "Mozilla/" too.
+		return errors.New("a browser may request the cluster status at this address only from the status page, with a Referer")
 	}
 	return nil
 }
