@@ -3,7 +3,7 @@
 Problem: a secondary learns an outcome after the client does. Until then its lock hides an entry that is free, and the
 leader cannot tell that from a commit in progress, or from a primary that will not answer.
 
-**Rule.** A page with entries is answered at once. An empty one waits for each lock in its range that has a primary on another
+**Rule.** An empty page waits for each lock in its range that has a primary on another
 shard, unless the lock is known to be concurrent with the scan's transaction. That is so if the leader had reached the scan's timestamp
 before the prewrite, or before it sent a status query that the primary answered with "undecided". After the status interval
 (0.5 s, up to 2 s while primaries are slow) without an answer, the page has `has_unresolved_lock`.
@@ -26,4 +26,4 @@ Three alternating runs on 4 shared CPUs, 3 nodes and tmpfs were within their noi
 before and 13,200 to 20,700 after, in the second interval of 2 s. `bench wakeup --workers 1000 --tenants 1 --rate 1500` had a p50 of 8.5, 10.9
 and 9.8 ms before, and 6.8, 10.9 and 8.3 ms after, with 0.50 attempts per transaction instead of 0.69.
 
-**What remains.** A page with entries may omit an older one.
+**What remains.** A page with entries [waits only for inserts](bug-claim-passes-an-acknowledged-enqueue.md), so it may omit an older entry whose holder has just aborted.

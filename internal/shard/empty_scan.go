@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"time"
 
 	"github.com/primakv/primakv/internal/wire"
@@ -8,7 +9,8 @@ import (
 
 // A transaction is acknowledged before its secondaries know the outcome, so a lock can hide an entry that is free: a
 // committed put, or what an aborted transaction has locked. An empty page of a skip-locked scan therefore waits until
-// each lock is decided, or is known to have been undecided after the scan's snapshot. See journal/empty-scans.md.
+// each lock is decided, or is known to have been undecided after the scan's snapshot. A page with entries waits
+// likewise, but only for the inserts that precede its last entry, which keeps the order of a queue. See journal/empty-scans.md.
 
 // finalizeTimeout is the age at which such a lock costs a query of its primary. Most get their Finalize earlier.
 const finalizeTimeout = 25 * time.Millisecond
@@ -22,11 +24,11 @@ func (l *leader) mayBeDecidedElsewhere(txn *preparedTxn, scan scanQuery) bool {
 	return txn.Release() == nil && !isConcurrent && !l.state.HoldsKey(txn.Prewrite.Primary)
 }
 
-// waitForOutcomes follows a skip-locked scan that has found no entry in examined. If isHandled, it has parked or answered r.
+// waitForOutcomes follows a skip-locked scan from which locks may have hidden an entry. If isHandled, it has parked or answered r.
 // hasUnresolvedLock is that of wire.ScanResponse.
-func (l *leader) waitForOutcomes(r request, scan scanQuery, examined *wire.KeyRange) (isHandled, hasUnresolvedLock bool) {
+func (l *leader) waitForOutcomes(r request, scan scanQuery, locks iter.Seq[*lock]) (isHandled, hasUnresolvedLock bool) {
 	var youngest *lock // It is usually the last to be decided, so the scan does not start again for each lock.
-	for held := range l.locks.IterateRange(examined.GetStart(), examined.GetEnd()) {
+	for held := range locks {
 		switch txn := held.Txn; {
 		case !l.mayBeDecidedElsewhere(txn, scan):
 		case scan.Ts == 0: // Without a fixed timestamp, a waiting scan could starve.
@@ -46,6 +48,18 @@ func (l *leader) waitForOutcomes(r request, scan scanQuery, examined *wire.KeyRa
 		l.waitForLock(r, youngest)
 	}
 	return youngest != nil, false
+}
+
+// iterateInsertLocks yields the locks of the puts in passed, except those on storedKeys. A worker may take an entry by a put, and
+// other workers must not wait for it.
+func (l *leader) iterateInsertLocks(passed *wire.KeyRange, storedKeys map[string]bool) iter.Seq[*lock] {
+	return func(yield func(*lock) bool) {
+		for held := range l.locks.IterateRange(passed.GetStart(), passed.GetEnd()) {
+			if held.Mutation.Operation == wire.Operation_PUT && !storedKeys[string(held.Mutation.Key)] && !yield(held) {
+				return
+			}
+		}
+	}
 }
 
 func (l *leader) isPrimaryUnavailable(txn *preparedTxn) bool {

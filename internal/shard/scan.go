@@ -36,7 +36,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	if !l.tryStartRead(r, scan.ts, scan.ts) {
 		return
 	}
-	entries, pause, abortingLock := l.collectEntries(scan)
+	entries, takenKeys, pause, abortingLock := l.collectEntries(scan)
 	if abortingLock != nil {
 		l.waitForLock(r, abortingLock)
 		return
@@ -65,9 +65,13 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	}
 	var isHandled, hasUnresolvedLock bool
 	if scan.SkipLocked && len(entries) == 0 {
-		if isHandled, hasUnresolvedLock = l.waitForOutcomes(r, scan, examined); isHandled {
-			return
-		}
+		isHandled, hasUnresolvedLock = l.waitForOutcomes(r, scan, l.locks.IterateRange(examined.GetStart(), examined.GetEnd()))
+	} else if scan.SkipLocked {
+		passed, _ := splitRange(examined, getBoundaryBefore(scan, entries[len(entries)-1].Key), scan.Reverse)
+		isHandled, _ = l.waitForOutcomes(r, scan, l.iterateInsertLocks(passed, takenKeys))
+	}
+	if isHandled {
+		return
 	}
 	entries, nextKey := applyMaxSize(scan, entries)
 	if nextKey != nil {
@@ -96,7 +100,8 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 
 // collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
 // part of the range from the rest. The page is invalid if there is an abortingLock: see findAbortingLock.
-func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause mvcc.Pause, abortingLock *lock) {
+// takenKeys holds the stored keys that a skip-locked scan has passed and that are locked for a put.
+func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, takenKeys map[string]bool, pause mvcc.Pause, abortingLock *lock) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
 		Start: scan.remainder.GetStart(), End: scan.remainder.GetEnd(), TS: scan.ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
@@ -105,6 +110,12 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause
 	size := 0
 	pause = l.store.Scan(options, func(key, value []byte) bool {
 		if scan.SkipLocked && l.isTaken(key, scan.ts, scan.owner) {
+			if held := l.locks.GetLocks(key); held != nil && held.Mutation.Operation == wire.Operation_PUT {
+				if takenKeys == nil {
+					takenKeys = map[string]bool{}
+				}
+				takenKeys[string(key)] = true
+			}
 			abortingLock = l.findAbortingLock(key, scan.arrivedAt)
 			return abortingLock == nil
 		}
@@ -117,9 +128,9 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, pause
 		return !isPageFull(scan, len(entries), size)
 	})
 	if !isPageFull(scan, len(entries), size) {
-		return entries, pause, abortingLock
+		return entries, takenKeys, pause, abortingLock
 	}
-	return entries, mvcc.Pause{Resume: getBoundaryAfter(scan, entries[len(entries)-1].Key)}, nil
+	return entries, takenKeys, mvcc.Pause{Resume: getBoundaryAfter(scan, entries[len(entries)-1].Key)}, nil
 }
 
 // splitRange cuts whole at boundary. remainder is nil if it is empty.
