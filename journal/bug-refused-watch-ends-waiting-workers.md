@@ -10,8 +10,8 @@ Both excesses are temporary, but `WaitAndClaim` passed the refusal on.
 
 **Fix.** After a refused claim or watch, the worker pauses for a random time of up to 0.5 s, doubling to 4 s, and tries both again.
 
-**Not built.** A new session could name its predecessor. That helps only the reset, and needs a new field. So `Wait` and `WaitForDueEntry` can still
-get their documented `ErrOverloaded` right after a reset above half of the capacity.
+**The double count** remained for `Wait` and `WaitForDueEntry`. I had assumed that naming the old session needs a new field. But a leader closes a session at a gap in its sequence, so the client
+now sends such a gap before it opens the next one. That costs one request per shard and failure. `TestReopenedWatchSessionClosesItsPredecessorFirst` failed before; it checks the requests, not a loaded cluster.
 
 **Cost.** A refused worker runs one claim per pause, on one random partition.
 

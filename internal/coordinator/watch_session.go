@@ -150,7 +150,7 @@ func (s *watchSession) poll(body *wire.WatchRequest) {
 		case response.Error.Code == wire.ErrorCode_NOT_LEADER, response.Error.Code == wire.ErrorCode_UNAVAILABLE,
 			// The leader waits for the oracle's check of a timestamp.
 			response.Error.Code == wire.ErrorCode_BLOCKED, response.Error.Code == wire.ErrorCode_QUEUED:
-			s.reopen()
+			s.reopen(response.Error.Code == wire.ErrorCode_UNAVAILABLE)
 		default:
 			*remote = remoteSession{}
 			s.failWatches(convertError(s.shard, response.Error))
@@ -167,7 +167,9 @@ func (s *watchSession) finishWatches(ids []uint64, err error) {
 }
 
 // reopen sends all watches in a new session, once a leader has answered a ping or the ping has timed out.
-func (s *watchSession) reopen() {
+// mayBeOpen means that the leader may still have the failed session, as after a reset of the connection.
+func (s *watchSession) reopen(mayBeOpen bool) {
+	closing := &wire.WatchRequest{SessionId: s.remote.id, Sequence: s.remote.sequence + 2}
 	s.remote = remoteSession{isOpening: true}
 	bound := min(minBackoff<<min(s.failureCount, 16), maxReopenDelay)
 	s.failureCount++
@@ -175,6 +177,9 @@ func (s *watchSession) reopen() {
 		s.call(&wire.Request{Group: s.shard, Body: &wire.Request_Ping{Ping: new(wire.PingRequest)}}, func(*wire.Response) {
 			if err := s.checkReplacement(); err != nil {
 				s.failWatches(err)
+			}
+			if mayBeOpen { // The gap in its sequence closes that session, whose watches would count against the leader's limit.
+				s.router.Poll(&wire.Request{Group: s.shard, Body: &wire.Request_Watch{Watch: closing}}, pollResponseTimeout, func(*wire.Response) {})
 			}
 			s.remote.isOpening = false
 			s.send()
