@@ -20,6 +20,7 @@ const sharedPartitionCount = 1024;
 const partitionRefreshMs = 10_000;
 const maxPartitionCount = 10_000;
 const extraWatchCount = 32; // The partitions above the known ones that a worker watches while the stored count is unreadable.
+const maxWaitSize = 16 << 20; // Below the size limit of a request.
 const maxUnsizedPayloadSize = 4096;
 const maxValueSize = 1 << 20;
 const [leaseExpiryOffset, leaseTokenOffset, tokenSize] = [5, 13, 8];
@@ -112,6 +113,7 @@ export class Queue {
   #tenant;
   #leaseDuration;
   #partitionCount = 1;
+  #nextWatchedPartition = 0;
   #countRead = new PeriodicRead(() => this.#readPartitionCount(), partitionRefreshMs);
   #discovery = new PeriodicRead(() => this.#backgroundGateway.runTransaction((txn) => this.#scanCounters(txn)), partitionRefreshMs / 2);
   #isMigrated = false; // The stored count includes the partitions of the first version.
@@ -257,21 +259,31 @@ export class Queue {
       await this.#refreshPartitionCount();
       // A Wait that includes an unavailable shard outlasts its timeout by seconds, which would delay the next poll.
       const probeTimeoutMs = this.#resumeKeys.size ? passedHeadPollMs + this.#gateway.getProbeTimeoutMs() : undefined;
-      const reply = await this.#gateway.repeatCall("Wait", () => this.#buildWait(), { isOptional: true, probeTimeoutMs });
+      const watched = this.#selectWatchedPartitions();
+      const reply = await this.#gateway.repeatCall("Wait", () => this.#buildWait(watched), { isOptional: true, probeTimeoutMs });
       if (reply?.fired) {
-        this.#partitionCount = Math.max(this.#partitionCount, reply.index + 1);
-        return reply.index;
+        this.#partitionCount = Math.max(this.#partitionCount, watched.first + reply.index + 1);
+        return watched.first + reply.index;
       }
     }
   }
 
-  /** Returns a Wait request with the current time, which ends when the partition count expires. */
-  #buildWait() {
-    const now = readClock();
+  /** Returns the partitions of the next Wait, and whether it omits some. Those of a long tenant do not fit one request. */
+  #selectWatchedPartitions() {
     const watchCount = Math.min(this.#partitionCount + (this.#countRead.hasSucceeded ? 0 : extraWatchCount), maxPartitionCount);
-    const watches = Array.from({ length: watchCount }, (_, partition) => this.#buildWatch(partition, now));
+    const prefixSize = Buffer.byteLength(JSON.stringify(this.#formatReadyPrefix(watchCount)));
+    const maxCount = Math.floor(maxWaitSize / (3 * prefixSize + 200)); // A range has two keys in base64.
+    const first = maxCount < watchCount && this.#nextWatchedPartition < watchCount ? this.#nextWatchedPartition : 0;
+    this.#nextWatchedPartition = first + maxCount;
+    return { first, count: Math.min(maxCount, watchCount - first), isPartial: maxCount < watchCount };
+  }
+
+  /** Returns a Wait request with the current time, which ends when the partition count expires. */
+  #buildWait({ first, count, isPartial }) {
+    const now = readClock();
+    const watches = Array.from({ length: count }, (_, index) => this.#buildWatch(first + index, now));
     const timeoutMs = 1 + Math.max(0, Math.floor(this.#countRead.dueTime - performance.now()));
-    return { watches, timeoutMs: this.#resumeKeys.size ? Math.min(timeoutMs, passedHeadPollMs) : timeoutMs };
+    return { watches, timeoutMs: this.#resumeKeys.size || isPartial ? Math.min(timeoutMs, passedHeadPollMs) : timeoutMs };
   }
 
   #buildWatch(partition, now) {

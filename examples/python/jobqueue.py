@@ -29,6 +29,7 @@ SHARED_PARTITION_COUNT = 1024
 PARTITION_REFRESH_SECONDS = 10
 MAX_PARTITION_COUNT = 10_000
 EXTRA_WATCH_COUNT = 32  # The partitions above the known ones that a worker watches while the stored count is unreadable.
+MAX_WAIT_SIZE = 16 << 20  # Below the size limit of a request.
 MAX_UNSIZED_PAYLOAD_SIZE = 4096
 MAX_VALUE_SIZE = 1 << 20
 LEASE_EXPIRY, LEASE_TOKEN = slice(5, 13), slice(13, 21)  # The fields of a stored lease.
@@ -158,6 +159,7 @@ class Queue:
         self._is_migrated = False  # The stored count includes the partitions of the first version.
         self._guess_time = time.monotonic()
         self._sequence = 0
+        self._next_watched_partition = 0
         self._unavailable_keys = []  # Those of the latest passed job, until their shards answer.
         self._passed_entries = PassedEntries(gateway)
         self._resume_keys = {}  # By partition: the successor of its last passed entry.
@@ -276,17 +278,25 @@ class Queue:
             self._refresh_partition_count()
             # A Wait that includes an unavailable shard outlasts its timeout by seconds, which would delay the next poll.
             poll_timeout = PASSED_HEAD_POLL_MS / 1000 + self._gateway.get_probe_timeout() if self._resume_keys else None
-            reply = self._gateway.repeat_call("Wait", self._build_wait, is_optional=True, probe_timeout=poll_timeout)
+            partitions, is_partial = self._select_watched_partitions()
+            reply = self._gateway.repeat_call("Wait", lambda: self._build_wait(partitions, is_partial), is_optional=True, probe_timeout=poll_timeout)
             if reply and reply["fired"]:
-                self._raise_partition_count(reply["index"] + 1)
-                return reply["index"]
+                self._raise_partition_count(partitions[reply["index"]] + 1)
+                return partitions[reply["index"]]
 
-    def _build_wait(self):
-        """Returns a Wait request with the current time, which ends when the partition count expires."""
+    def _select_watched_partitions(self):
+        """Returns the partitions of the next Wait, and whether it omits some. Those of a long tenant do not fit one request."""
         watch_count = min(self._partition_count + (0 if self._count_read.has_succeeded else EXTRA_WATCH_COUNT), MAX_PARTITION_COUNT)
-        watches = [self._build_watch(partition, time.time_ns()) for partition in range(watch_count)]
+        max_count = MAX_WAIT_SIZE // (3 * len(self._encode_ready_prefix(watch_count)) + 200)  # A range has two keys in base64.
+        first = self._next_watched_partition if max_count < watch_count and self._next_watched_partition < watch_count else 0
+        self._next_watched_partition = first + max_count
+        return range(first, min(first + max_count, watch_count)), max_count < watch_count
+
+    def _build_wait(self, partitions, is_partial):
+        """Returns a Wait request with the current time, which ends when the partition count expires."""
+        watches = [self._build_watch(partition, time.time_ns()) for partition in partitions]
         timeout_ms = 1 + max(0, int((self._count_read.due_time - time.monotonic()) * 1000))
-        return {"watches": watches, "timeoutMs": min(timeout_ms, PASSED_HEAD_POLL_MS) if self._resume_keys else timeout_ms}
+        return {"watches": watches, "timeoutMs": min(timeout_ms, PASSED_HEAD_POLL_MS) if self._resume_keys or is_partial else timeout_ms}
 
     def _build_watch(self, partition, now):
         if partition in self._resume_keys:  # nowNs requires the whole prefix, for which the passed entries would fire.
