@@ -324,3 +324,25 @@ replaced the map of fingerprints with an open-addressing table of 2^28 entries, 
 | 123, 123&12, 12, 12&124, 124 | 1, 1, 1, 2, 0 | Passes: 140,947,110 states. |
 
 **The other four were not started**: the change from 5 to 4 voters with 3 losses, the move through 4 voters, and both cases of five voters with markers.
+
+## Fences and a former process
+
+The fences had left the model together with the trust in markers. They are back in `model_fence_test.go`, for what they now protect against: one node may restart
+on another host and leave its former process running, as a leader or a follower. The two processes take steps in any order. Continuing the other one is a loss.
+The search found [two leaders of one term](bug-two-processes-lead-one-term.md), and writing its rules showed [two gaps in the fences](bug-fence-gaps.md).
+
+| voters | campaigns, commands, restarts, losses | states | mutants with a violation | runs |
+| --- | --- | ---: | --- | --- |
+| 12 | 2, 1, 1, 1 | 216,323 | | always |
+| 123 | 1, 0, 1, 1 | 100,961 | no fence at a rejoin; none in a vote; an append precedes it; a repeated vote | always |
+| 1234 | 1, 0, 1, 1 | 437,274 | | always |
+| 123 | 2, 0, 1, 1 | 6,451,633 | no fence in a recovery quorum; none for the candidate; an unfenced vote counts | slow tests |
+| 12345 | 1, 0, 1, 1 | 4,352,653 | no fence at a rejoin | slow tests |
+| 123 | 1, 1, 1, 2 | 28,246,717 | | `-large-model` |
+| 12, 12&123, 123 | 1, 0, 1, 1 | 15,221,507 | | `-large-model` |
+
+A move is one of the restarts. The empty entry of a fence can be lost like a command, so most cases need none.
+
+Not covered: a second node that moves, and stale copies beside a move (only wipes). A replica learns a fence only from a message that it acts on, so the model would not
+have found the fence of a later term at a leader. Two searches did not finish and showed no violation: a demotion with 1, 0, 1, 1 in 3 minutes, and three restarts in 2.
+A mutant that forgets the fence at a restart needs those three restarts, and was not kept.

@@ -19,7 +19,7 @@ or no successor was evident. It ran no mutation tests on the successors.
 | scenario `upgrade` | Closed loops replaced a contended open loop that had failed. | `TestRollingRestartFailsNoContendedTransaction` runs such a loop in virtual time; see below. |
 | two cases of `bare_loops` | Limits of 20 s and 28.4 s became 1 and 2 minutes. | Kept. A loop without `WithRetryOf` now commits by chance. The old limits pass on the test's seed, but the second failed on 1 of 8 others. |
 | `TestOverdueCandidateCountsANodeWithoutAReplicaAsEmpty` | Its successor does not depend on `predictVote`. | Not restored. It needed a forced election, and the rule only times a campaign. |
-| `TestModelOfFiveVotersWithAReturnToAFormerHost`, and the model's marker cases | The model has no fences, although they still end the trust in a process that runs on a former host. | Not restored. `second_process_test.go` and `state_test.go` test them, but no exhaustive search does. |
+| `TestModelOfFiveVotersWithAReturnToAFormerHost`, and the model's marker cases | The model has no fences, although they still end the trust in a process that runs on a former host. | [Restored later](election-model.md#fences-and-a-former-process), which found a bug. |
 
 ## Changed promises
 

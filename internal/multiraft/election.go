@@ -144,6 +144,10 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	}
 	isCandidateBehind := recovery.Position{Term: request.LogTerm, Index: request.Index}.IsBefore(r.store.getLast())
 	switch {
+	case r.repeatsVoteForAnotherRun(request):
+		rejection := &wire.RaftMessage{Type: wire.RaftMessageType_RAFT_VOTE_RESPONSE, To: request.From, Term: request.Term, Challenge: request.RunId, Reject: true}
+		r.runWhenDurable(func() { r.send(rejection) })
+		return
 	case request.Type == wire.RaftMessageType_RAFT_VOTE:
 		if !isCandidateBehind && request.Term > r.store.term {
 			r.timer.restart()
@@ -170,6 +174,13 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 	r.stepVoteRequest(request)
 }
 
+// repeatsVoteForAnotherRun reports whether Raft would grant request because of a vote for the same replica ID. Two processes
+// of one node could then both lead the term. A vote from before this replica's start cannot count, so none is repeated.
+func (r *replica) repeatsVoteForAnotherRun(request *wire.RaftMessage) bool {
+	status := r.raft.BasicStatus()
+	return request.Type == wire.RaftMessageType_RAFT_VOTE && request.Term == status.GetTerm() && request.From == status.GetVote() && request.RunId != r.votedRunID
+}
+
 // stepVoteRequest passes request to Raft, and sends its response with the run ID of request. Raft's
 // responses do not name their requests, so no Ready may hold those of two.
 func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
@@ -190,6 +201,9 @@ func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 	}
 	r.handleReady(ready)
 	if vote != nil {
+		if vote.Type == wire.RaftMessageType_RAFT_VOTE_RESPONSE && !vote.Reject {
+			r.votedRunID = request.RunId
+		}
 		vote.Challenge, vote.Checksums = request.RunId, r.store.listChecksums(min(request.Index, r.store.lastIndex()))
 		if r.store.isEmpty() {
 			vote.DesiredNodeIds, vote.MapVersion = r.getDesiredNodes(), r.worker.topology.version

@@ -160,8 +160,8 @@ func (r *replica) stepDown() {
 }
 
 func (r *replica) tickLeader() {
-	if !r.recovery.IsTrusted() {
-		r.stepDown() // A fence of a later term has ended the trust.
+	if !r.recovery.IsTrusted() || r.recovery.GetFence().Term > r.store.term {
+		r.stepDown() // A fence of a later term blocks rejoins, and may have ended the trust.
 		return
 	}
 	l := r.leadership

@@ -48,6 +48,8 @@ type replica struct {
 	lastWrite *syncBatch
 	// voteWrite is the batch of the last record that changed the term or the vote.
 	voteWrite *syncBatch
+	// votedRunID is the run ID in the last vote request that the replica has granted, or 0.
+	votedRunID uint64
 
 	role       raft.StateType // As of the last Ready.
 	leaderID   uint64         // The presumed leader, or 0.

@@ -19,12 +19,12 @@
 //     that the candidate lacks, such as the removal of that voter. A trusted candidate that is one of two voters lacks none.
 //  5. Fence (node_fence.go). Before a recovering or empty replica affects the group, a quorum raises the fence of its
 //     node to a log position that did not exist when that replica started. That ends the trust in a process
-//     that still runs on the node's former host, which the model does not cover.
+//     that still runs on the node's former host.
 //  6. Replacement (peer.go). A replica that provably lacks acknowledged entries, or has other committed
 //     entries than the leader, rejoins only under a new replica ID.
 //
 // Beyond the fault model, a group waits for package generation, whose plans the model checks too.
 //
-// The caller also refuses a pre-vote for a term that it has reached, takes a heartbeat's commit index only if its
-// log ends in that term, stores the [Fence] and keeps tombstones.
+// The caller also refuses a pre-vote for a term that it has reached, repeats a vote only for the same run, takes a
+// heartbeat's commit index only if its log ends in that term, stores the [Fence] and keeps tombstones.
 package recovery

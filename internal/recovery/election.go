@@ -29,8 +29,9 @@ type election struct {
 	term          uint64
 	preVote, vote round
 	electors      messageList // The votes that have won.
-	// isFenced means that the vote requests raise the fence to the start of term, so that a recovery quorum counts.
-	isFenced bool
+	// fenced holds the untrusted pre-votes for whose nodes the vote requests raise the fence to the start of term. No other
+	// untrusted vote counts, since its sender would become trusted beside another process of its node.
+	fenced messageList
 }
 
 type round struct {
@@ -94,15 +95,22 @@ func (s *State) completeRound(r *round, c Campaign) (winningVotes messageList) {
 	case !c.IsPreVote:
 		s.election.electors = votes
 	case !s.hasTrustedMajority(votes):
-		s.election.isFenced = true
-		s.raiseElectionFence(r.votes, c.Term)
+		s.election.fenced = slices.DeleteFunc(slices.Clone(r.votes), s.isSenderTrusted)
+		for _, vote := range s.election.fenced {
+			s.raiseNodeFence(keyspace.GetNodeID(vote.From), Position{Term: c.Term})
+		}
 	}
 	return votes
 }
 
 // isWon requires the candidate's own vote, since only that shows that its term is durable.
 func (s *State) isWon(votes messageList, c Campaign) bool {
-	return s.hasTrustedMajority(votes) || (c.IsPreVote || s.election.isFenced) && votes.hasSender(s.replica.ID) && s.hasQuorum(votes, tally.isWon)
+	if !c.IsPreVote {
+		votes = slices.DeleteFunc(slices.Clone(votes), func(vote *wire.RaftMessage) bool {
+			return !s.isSenderTrusted(vote) && !s.election.fenced.hasRun(vote.RunId)
+		})
+	}
+	return votes.hasSender(s.replica.ID) && s.hasQuorum(votes, tally.isWon)
 }
 
 // CanWinWith reports whether the senders of responses and this replica would be a quorum in a new campaign.

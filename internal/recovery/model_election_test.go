@@ -14,7 +14,9 @@ func (m *modelSearch) startCampaigns(s *modelState, id int) {
 	for applied := range m.getFinalConfiguration() + 1 {
 		if s.mayCampaign(r, applied) {
 			for term := r.term + 1; term <= min(highestTerm+1, maxModelTerm); term++ {
-				m.startCampaign(s, id, modelCampaign{term: term, last: r.last, applied: applied, needsNoLogCheck: m.isInEveryQuorum(r, applied)})
+				for _, fence := range m.listCampaignFences(s, id, term) {
+					m.startCampaign(s, id, modelCampaign{term: term, last: r.last, applied: applied, needsNoLogCheck: m.isInEveryQuorum(r, applied), fence: fence})
+				}
 			}
 		}
 	}
@@ -32,8 +34,10 @@ func (s *modelState) mayCampaign(r *modelReplica, applied uint8) bool {
 
 func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaign) {
 	// A replica that has forgotten a campaign repeats it under the same number, since Raft repeats the votes.
+	// A voter of this release does not, which only the movable node needs. See repeatsVoteForAnotherRun.
 	r, number := &s.replicas[id], uint8(1)
-	for number <= s.used.campaigns && (!r.grants[number].isCandidate || s.campaigns[number].term != campaign.term) {
+	isRepeatable := !r.isMovable || m.mutant == voteIsRepeatedForAnotherRun
+	for number <= s.used.campaigns && (!isRepeatable || !r.grants[number].isCandidate || s.campaigns[number].term != campaign.term) {
 		number++
 	}
 	getPreVote := func(voterID int) grantKind {
@@ -45,7 +49,7 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	// Pre-votes may be as old as the candidate's run, and a transfer needs none. So they restrict only a repetition.
 	isTransfer := s.terms[campaign.term-1].lastIndex != 0 && r.mayFollow(campaign.term-1)
 	needsPreVotes := number <= s.used.campaigns && !isTransfer && m.mutant != preVoteOfAnEarlierRunCounts
-	if number > m.limits.campaigns || needsPreVotes && !m.hasWon(s, campaign, getPreVote) {
+	if number > m.limits.campaigns || needsPreVotes && !m.hasWon(s, id, campaign, getPreVote) {
 		return
 	}
 	next := *s
@@ -54,6 +58,8 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	}
 	next.campaigns[number], next.used.campaigns = campaign, max(s.used.campaigns, number)
 	r = &next.replicas[id]
+	r.raiseFence(campaign.fence)
+	next.suspended.hasRestarted[number] = s.suspended.exists
 	r.term, r.vote, r.role = campaign.term, number, modelCandidate
 	r.grants[number] = modelGrant{kind: m.decideGrant(s, *r, campaign), isCandidate: true}
 	m.visit(&next, modelStep{"replica %d campaigns in term %d", id, campaign.term})
@@ -61,6 +67,7 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 
 // decideGrant returns the answer of voter, whose term and vote allow a grant. See receiveVoteRequest.
 func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign modelCampaign) grantKind {
+	voter.raiseFence(campaign.fence)
 	switch {
 	case voter.isEmpty && m.mutant == emptyReplicaIsOnlyALearner:
 		return noGrant
@@ -90,11 +97,17 @@ func (m *modelSearch) passesLogCheck(s *modelState, last logPosition) bool {
 	return checkedCount >= min(desiredCount, maxCheckedNodeCount) || m.mutant == emptyVoteNeedsNoLogCheck
 }
 
-func (m *modelSearch) hasWon(s *modelState, campaign modelCampaign, getGrant func(id int) grantKind) bool {
+func (m *modelSearch) hasWon(s *modelState, candidateID int, campaign modelCampaign, getGrant func(id int) grantKind) bool {
 	isWon := func(t tally) bool {
 		return t.hasTrustedMajority() || t.isWon() || m.mutant == emptyVoteAloneWins && t.emptyCount == t.voterCount
 	}
-	return s.hasQuorum(campaign.applied, getGrant, isWon)
+	getCountedGrant := func(id int) grantKind {
+		if kind := getGrant(id); !s.replicas[id].isMovable || m.isCountedWithFence(kind, campaign, id == candidateID) {
+			return kind
+		}
+		return noGrant
+	}
+	return s.hasQuorum(campaign.applied, getCountedGrant, isWon) && (!s.replicas[candidateID].isMovable || getCountedGrant(candidateID) != noGrant)
 }
 
 // castVotes delivers the vote request of the candidate id to each other replica.
@@ -111,11 +124,23 @@ func (m *modelSearch) castVotes(s *modelState, id int) {
 		}
 		next := *s
 		r := &next.replicas[voterID]
+		next.receiveFence(voterID, campaign.fence)
 		if kind != emptyGrant || m.mutant != emptyVoteLeavesTheTerm {
 			r.enterTerm(campaign.term)
 			r.vote = number
 		}
 		if !campaign.isProbing {
+			if m.mutant != voteOmitsTheFence && s.replicas[id].fence.isBehind(r.fence) {
+				lost := next
+				m.visit(&lost, modelStep{"replica %d votes in term %d, and the response is lost", voterID, campaign.term})
+				next.receiveFence(id, r.fence)
+			}
+			if r.isMovable {
+				next.suspended.hasRestarted[number] = s.suspended.exists
+				if r.fence.isBehind(next.replicas[id].fence) {
+					kind = kind.distrust()
+				}
+			}
 			r.grants[number] = modelGrant{kind: kind}
 		}
 		m.visit(&next, modelStep{"replica %d votes in term %d", voterID, campaign.term})
@@ -126,7 +151,7 @@ func (m *modelSearch) castVotes(s *modelState, id int) {
 func (m *modelSearch) countVotes(s *modelState, id int) {
 	number := s.replicas[id].vote
 	campaign := s.campaigns[number]
-	if campaign.isProbing || !m.hasWon(s, campaign, func(voterID int) grantKind { return s.replicas[voterID].grants[number].kind }) {
+	if campaign.isProbing || !m.hasWon(s, id, campaign, func(voterID int) grantKind { return s.replicas[voterID].grants[number].kind }) {
 		return
 	}
 	next := *s
@@ -162,7 +187,7 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 		}
 	}
 	getGrant := func(voterID int) grantKind { return s.replicas[voterID].grants[number].confirmed }
-	if !m.hasWon(s, campaign, getGrant) {
+	if !m.hasWon(s, id, campaign, getGrant) || candidate.isMovable && candidate.fence.term > campaign.term { // See RecordElection.
 		return ""
 	}
 	t := &s.terms[campaign.term]
@@ -171,13 +196,26 @@ func (m *modelSearch) confirmVotes(s *modelState, id int) (violation string) {
 	}
 	*t = modelTerm{lastIndex: candidate.last.index, configuration: campaign.applied}
 	copy(t.entries[:], s.terms[candidate.last.term].entries[:t.lastIndex+1])
+	for index := range t.lastIndex + 1 {
+		t.entries[index].fence, t.entries[index].withheldUntil = candidate.fence, logPosition{}
+	}
 	t.commit = t.findChange(campaign.applied)
 	candidate.role = modelLeader
 	candidate.endRecovery()
 	s.appendEntry(id, s.getEntry(candidate.last).configuration)
 	for voterID := range s.replicas {
-		if voter := &s.replicas[voterID]; voter.isRecovering && voter.grants[number].confirmed != noGrant && !voter.grants[number].hasRestarted {
-			voter.targetIndexes[campaign.term] = t.lastIndex // An elector rejoins without a round.
+		// An elector rejoins without a round.
+		switch voter := &s.replicas[voterID]; {
+		case voterID == id || voter.grants[number].confirmed == noGrant:
+		case !voter.isMovable:
+			if voter.isRecovering && !voter.grants[number].hasRestarted {
+				voter.targetIndexes[campaign.term] = t.lastIndex
+			}
+		case !m.acceptsElector(candidate.fence, campaign.term):
+		case !voter.grants[number].hasRestarted:
+			voter.receiveRejoinResponse(campaign.term, t.lastIndex, candidate.fence)
+		case s.suspended.exists && !s.suspended.hasRestarted[number]:
+			s.suspended.receiveRejoinResponse(campaign.term, t.lastIndex, candidate.fence)
 		}
 	}
 	return ""

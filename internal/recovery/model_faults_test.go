@@ -8,7 +8,8 @@ func (m *modelSearch) restart(s modelState, id int, disk modelDisk) modelState {
 	if disk.isEmpty {
 		disk = modelDisk{isEmpty: true}
 	}
-	r.modelDisk, r.role, r.isRecovering, r.targetIndexes = disk, modelFollower, true, [maxModelTerm + 1]uint8{}
+	r.modelProcess = modelProcess{modelDisk: disk, isRecovering: true}
+	r.setLast(disk.last)
 	for number := range r.grants {
 		r.grants[number].hasRestarted = number > 0 && number <= int(s.used.campaigns)
 	}
@@ -40,7 +41,8 @@ func (m *modelSearch) mayLoseDisk(s *modelState, id int) bool {
 // A stale copy may hold any log that has existed, with no vote or with any that the replica has granted.
 func (m *modelSearch) loseDisk(s *modelState, id int) {
 	r := &s.replicas[id]
-	if !m.mayLoseDisk(s, id) {
+	isReserved := m.movesNode && !r.isMovable && s.used.losses+1 == m.limits.losses // The last loss is for the former process.
+	if !m.mayLoseDisk(s, id) || isReserved {
 		return
 	}
 	startOn := func(disk modelDisk, step modelStep) {
@@ -50,7 +52,7 @@ func (m *modelSearch) loseDisk(s *modelState, id int) {
 		m.visit(&next, step)
 	}
 	startOn(modelDisk{isEmpty: true}, modelStep{"replica %d is wiped in term %d", id, r.term})
-	if m.overlapsWipes {
+	if m.overlapsWipes || m.movesNode {
 		return
 	}
 	for term := range uint8(len(s.terms)) {

@@ -9,13 +9,13 @@ func (m *modelSearch) findDeadlock(s *modelState) (violation string) {
 	}
 	for id := range s.replicas {
 		r := &s.replicas[id]
-		if r.role == modelLeader && s.confirmsLeader(r.term) {
+		if r.role == modelLeader && s.confirmsLeader(r) {
 			return ""
 		}
 		for applied := range m.getFinalConfiguration() + 1 {
-			campaign := modelCampaign{last: r.last, applied: applied}
+			campaign := modelCampaign{last: r.last, applied: applied, fence: logPosition{term: maxModelTerm}}
 			if s.mayCampaign(r, applied) &&
-				m.hasWon(s, campaign, func(voterID int) grantKind { return m.decideGrant(s, s.replicas[voterID], campaign) }) &&
+				m.hasWon(s, id, campaign, func(voterID int) grantKind { return m.decideGrant(s, s.replicas[voterID], campaign) }) &&
 				s.hasMajority(applied, func(voterID int) bool { return m.mayKeepID(&s.replicas[voterID], applied) }) {
 				return ""
 			}

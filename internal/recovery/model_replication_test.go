@@ -5,8 +5,9 @@ func (s *modelState) appendEntry(id int, configuration uint8) {
 	leader := &s.replicas[id]
 	t := &s.terms[leader.term]
 	t.lastIndex++
-	t.entries[t.lastIndex] = modelEntry{term: leader.term, configuration: configuration, applied: t.configuration}
-	leader.last, leader.matchIndexes[leader.term] = t.getPosition(t.lastIndex), t.lastIndex
+	t.entries[t.lastIndex] = modelEntry{term: leader.term, configuration: configuration, applied: t.configuration, fence: leader.fence}
+	leader.setLast(t.getPosition(t.lastIndex))
+	leader.matchIndexes[leader.term] = t.lastIndex
 }
 
 // proposeEntries lets the leader id append a command or the next change. See propose and reconcile.
@@ -44,9 +45,10 @@ func (m *modelSearch) applyChange(s *modelState, id int) {
 	}
 }
 
-// commitAndAccept lets the leader of term commit entries and accept rejoin requests as early as it can, since a delay only
-// postpones the steps that depend on it. See HandleRejoinRequest.
-func (m *modelSearch) commitAndAccept(s *modelState, term uint8) {
+// commitAndAccept lets leader commit entries and accept rejoin requests as early as it can, since a delay only
+// postpones the steps that depend on it. See HandleRejoinRequest, and confirmRejoin for the movable node.
+func (m *modelSearch) commitAndAccept(s *modelState, leader *modelReplica) {
+	term := leader.term
 	t := &s.terms[term]
 	for index := t.commit + 1; index <= t.lastIndex; index++ {
 		if t.entries[index].term == term && s.hasMajority(t.configuration, func(id int) bool { return s.replicas[id].matchIndexes[term] >= index }) {
@@ -55,7 +57,8 @@ func (m *modelSearch) commitAndAccept(s *modelState, term uint8) {
 	}
 	for id := range s.replicas {
 		r := &s.replicas[id]
-		if m.mayRejoin(r, term, t) && (m.mutant == rejoinNeedsNoRound || s.confirmsLeader(term)) {
+		if !r.isMovable && m.mayRejoin(r, term, t) && (m.mutant == rejoinNeedsNoRound || s.confirmsLeader(leader)) {
+			r.raiseFence(leader.fence)
 			r.targetIndexes[term] = t.lastIndex
 		}
 	}
@@ -65,10 +68,13 @@ func (m *modelSearch) mayRejoin(r *modelReplica, term uint8, t *modelTerm) bool 
 	return r.isRecovering && r.isMember(t.configuration) && r.term <= term && r.targetIndexes[term] == 0 && m.mayKeepID(r, t.configuration)
 }
 
-// confirmsLeader reports whether a probe confirms the leader of term.
-func (s *modelState) confirmsLeader(term uint8) bool {
-	t := &s.terms[term]
-	return s.hasMajority(t.configuration, func(id int) bool { return s.replicas[id].mayFollow(term) })
+// confirmsLeader reports whether a probe confirms leader.
+func (s *modelState) confirmsLeader(leader *modelReplica) bool {
+	return s.hasMajority(s.terms[leader.term].configuration, func(id int) bool {
+		recipient := s.replicas[id]
+		recipient.raiseFence(leader.fence)
+		return recipient.mayFollow(leader.term)
+	})
 }
 
 // acceptEntries delivers to the replica id each prefix of the log of each past or present leader.
@@ -81,10 +87,14 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 		for index := uint8(1); index <= t.lastIndex && r.isMember(t.entries[index].applied); index++ {
 			next := *s
 			follower, position := &next.replicas[id], t.getPosition(index)
+			if next.receiveFence(id, t.getAppendFence(r, index)); !follower.mayFollow(term) {
+				m.visit(&next, modelStep{"replica %d is fenced by the leader of term %d", id, term})
+				break
+			}
 			follower.enterTerm(term)
 			follower.role, follower.isEmpty = modelFollower, false
 			if index > r.last.index || s.getPrefix(r.last, index) != position {
-				follower.last = position
+				follower.setLast(position)
 			}
 			if r.isEmpty && m.mutant != snapshotEndsTheRebuild {
 				follower.rebuildTarget = logPosition{term, r.targetIndexes[term]}
@@ -95,7 +105,7 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 			if position.term == term {
 				follower.matchIndexes[term] = max(r.matchIndexes[term], index)
 			}
-			if target := r.targetIndexes[term]; target != 0 && index >= target || m.mutant == rejoinEndsTheRecovery {
+			if target := follower.targetIndexes[term]; target != 0 && index >= target || m.mutant == rejoinEndsTheRecovery {
 				follower.endRecovery()
 			}
 			if follower.last != r.last || follower.matchIndexes != r.matchIndexes || follower.isRecovering != r.isRecovering {

@@ -32,6 +32,7 @@ type modelSearch struct {
 	checksPlans    bool // It adds findUnsafePlan.
 	// overlapsWipes exceeds the fault model: disks are only wiped, but several at a time. The group may then stop.
 	overlapsWipes bool
+	movesNode     bool // See model_fence_test.go.
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}
@@ -60,7 +61,15 @@ func (m *modelSearch) run() (stateCount int, violation string) {
 		}
 	}
 	initial.replicas[0].role = modelLeader
-	m.visit(&initial, modelStep{"replica %d leads term %d", 0, 1})
+	for id, r := range initial.replicas {
+		if start := initial; m.movesNode && r.membership != 0 {
+			start.replicas[id].isMovable, start.replicas[id].reached = true, r.last
+			m.visit(&start, modelStep{"replica %d may move, and replica %d leads term 1", id, 1})
+		}
+	}
+	if !m.movesNode {
+		m.visit(&initial, modelStep{"replica %d leads term %d", 0, 1})
+	}
 	for len(m.queue) > 0 && m.violation == "" {
 		current := m.takeNextState()
 		m.trace = current.trace
@@ -94,10 +103,14 @@ func (m *modelSearch) expand(s *modelState) {
 		case modelLeader:
 			m.proposeEntries(s, id)
 			m.applyChange(s, id)
+			m.requestRejoin(s, id)
+			m.confirmRejoin(s, id)
 		}
 		m.startCampaigns(s, id)
 		m.acceptEntries(s, id)
 		m.restartReplica(s, id)
+		m.moveNode(s, id)
+		m.switchProcess(s, id)
 		m.loseDisk(s, id)
 		m.endLossOfRemovedReplica(s, id)
 	}
@@ -111,7 +124,7 @@ func (m *modelSearch) visit(s *modelState, step modelStep) {
 			m.reportViolation(step, m.confirmVotes(s, id))
 		}
 		if r.role == modelLeader {
-			m.commitAndAccept(s, r.term)
+			m.commitAndAccept(s, r)
 		}
 	}
 	s.normalize()

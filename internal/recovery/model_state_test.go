@@ -27,6 +27,9 @@ type modelHistory struct {
 	terms     [maxModelTerm + 1]modelTerm
 	campaigns [maxModelCampaigns + 1]modelCampaign // Number 0 is unused.
 	used      modelBudget
+
+	suspended       modelSuspendedProcess
+	fenceEntryCount uint8
 }
 
 // modelBudget counts the steps that a search bounds. An interruption of a running process is a restart,
@@ -47,6 +50,8 @@ type modelEntry struct {
 	configuration uint8 // After this entry.
 	// applied is the leader's configuration when it appended the entry. Each append with the entry commits it.
 	applied uint8
+	// Each message with the entry carries fence, and to the movable node also withheldUntil.
+	fence, withheldUntil logPosition
 }
 
 // logPosition names an entry, and so the log that ends with it.
@@ -63,6 +68,7 @@ type modelCampaign struct {
 	isProbing bool  // It has had enough votes, and counts no others.
 	// needsNoLogCheck is the result of isInEveryQuorum.
 	needsNoLogCheck bool
+	fence           logPosition // In the vote requests.
 }
 
 type modelRole uint8
@@ -79,20 +85,28 @@ type modelDisk struct {
 	vote          uint8 // The number of a campaign, or 0.
 	last          logPosition
 	rebuildTarget logPosition // Zero once the log has reached it.
+	fence         logPosition // Of the movable node.
+}
+
+type modelProcess struct {
+	modelDisk
+	role          modelRole
+	isRecovering  bool
+	targetIndexes [maxModelTerm + 1]uint8 // By term: 0, or the index in its leader's rejoin response.
+	// Only the movable node has the highest position of its log in this process, and the entry for which its rejoin waits.
+	reached, pendingFence logPosition
 }
 
 type modelReplica struct {
-	modelDisk
+	modelProcess
 	membership                 uint8 // Has the bit of each configuration in which the replica is a voter.
 	outgoingOnly, incomingOnly uint8 // Likewise, for the joint configurations in which it is in only one set.
-	role                       modelRole
-	isRecovering               bool
-	isLost                     bool // Its disk counts against the fault model. No rule may read this.
-	isOnCopy                   bool // It is lost, and the operator knows of the restore. Only a search that checks plans sets it.
+	isMovable                  bool  // See model_fence_test.go.
+	isLost                     bool  // Its disk counts against the fault model. No rule may read this.
+	isOnCopy                   bool  // It is lost, and the operator knows of the restore. Only a search that checks plans sets it.
 
-	targetIndexes [maxModelTerm + 1]uint8           // By term: 0, or the index in its leader's rejoin response.
-	matchIndexes  [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
-	grants        [maxModelCampaigns + 1]modelGrant // By campaign.
+	matchIndexes [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
+	grants       [maxModelCampaigns + 1]modelGrant // By campaign.
 }
 
 type modelGrant struct {
@@ -130,6 +144,12 @@ func (r *modelReplica) enterTerm(term uint8) {
 
 func (r *modelReplica) endRecovery() {
 	r.isRecovering, r.isLost, r.isOnCopy, r.targetIndexes, r.rebuildTarget = false, false, false, [maxModelTerm + 1]uint8{}, logPosition{}
+}
+
+func (r *modelReplica) setLast(last logPosition) {
+	if r.last = last; r.isMovable && r.reached.isBehind(last) {
+		r.reached = last
+	}
 }
 
 func (t *modelTerm) getPosition(index uint8) logPosition {
@@ -227,8 +247,12 @@ func (s *modelState) normalize() {
 			isRunning[r.vote] = true
 		}
 	}
+	if s.suspended.role == modelLeader {
+		isLed[s.suspended.term] = true
+	}
 	for number, campaign := range s.campaigns {
 		if !isRunning[number] {
+			s.suspended.hasRestarted[number] = false
 			s.campaigns[number] = modelCampaign{term: campaign.term, last: campaign.last}
 		}
 	}
@@ -241,6 +265,9 @@ func (s *modelState) normalize() {
 			if term < r.term {
 				r.targetIndexes[term] = 0
 			}
+		}
+		if !isLed[r.pendingFence.term] {
+			r.pendingFence = logPosition{}
 		}
 		for number := range s.used.campaigns + 1 {
 			if !isRunning[number] {

@@ -77,13 +77,6 @@ func (s *State) setNodeFences(raised Fence) {
 	}
 }
 
-// raiseElectionFence raises the fence to the start of term for the senders of votes that are not trusted.
-func (s *State) raiseElectionFence(votes messageList, term uint64) {
-	for _, vote := range slices.DeleteFunc(slices.Clone(votes), s.isSenderTrusted) {
-		s.raiseNodeFence(keyspace.GetNodeID(vote.From), Position{Term: term})
-	}
-}
-
 // RecordReplication reports that all members have reached position. If that includes the fence, it applies to all
 // nodes from now on, which keeps messages short and lets `recover` detect a disk from before the fence.
 func (s *State) RecordReplication(position Position) {

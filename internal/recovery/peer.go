@@ -51,7 +51,7 @@ func (p *Peer) RecordResponse() {
 func (s *State) HandleRejoinRequest(request *wire.RaftMessage, peer *Peer, matchIndex uint64) {
 	// The election has confirmed the leader and raised the fence, and there may be no quorum without its voters.
 	fence := s.getReplicaFence(request.From)
-	isElector := s.election.isFenced && s.election.electors.hasRun(request.RunId) && !(Position{Term: s.election.term}).IsBefore(fence)
+	isElector := s.election.fenced.hasRun(request.RunId) && s.election.electors.hasRun(request.RunId) && !(Position{Term: s.election.term}).IsBefore(fence)
 	switch {
 	case peer.HasLostState:
 	case request.RunId == peer.request.GetRunId() && fence == peer.replicaFence:
@@ -81,8 +81,12 @@ func (s *State) hasLostState(request *wire.RaftMessage, matchIndex uint64, isEle
 	return s.replica.LacksEntry(Position{request.CommitTerm, request.Commit})
 }
 
-// RaisePendingFence continues the rejoin of peer, which has waited for GetPendingFenceIndex.
+// RaisePendingFence continues the rejoin of peer, which has waited for GetPendingFenceIndex. It does nothing if a fence of
+// a later term could hide the new one. A candidate has entered that term, and the leader must step down.
 func (s *State) RaisePendingFence(peer *Peer) {
+	if s.fence.Term > peer.request.Term {
+		return
+	}
 	s.raiseNodeFence(keyspace.GetNodeID(peer.request.From), Position{peer.request.Term, peer.fenceIndex})
 	peer.fenceIndex, peer.replicaFence = 0, s.getReplicaFence(peer.request.From)
 	s.continueRejoin(peer)
