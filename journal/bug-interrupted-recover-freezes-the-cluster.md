@@ -1,9 +1,14 @@
-# An interrupted `recover` leaves the cluster frozen (open)
+# An interrupted `recover` left the cluster frozen
 
 **Found by** the design of [generations](generations.md), as its cost.
 
-**How it shows.** Two of three nodes serve. A `recover` for the third is cancelled after it has frozen them, and a minute later the cluster issues no timestamp. Repeating the command ends that.
+**How it showed.** Two of three nodes serve. A `recover` for the third is cancelled after it has frozen them, and a minute later the cluster issues no timestamp. Only repeating the command ended that.
 
-**Cause.** A frozen node cannot know whether the run has already installed a new generation elsewhere, which would discard any later write.
+**Cause.** A frozen node cannot know whether the run has already installed a new generation elsewhere, which would discard any later write. After that step, only the command reopened the shards.
 
-**Tests.** `TestClusterResumesAfterAnInterruptedRecover` is an expected failure. No fix was attempted in this release.
+**Fix.** A surviving node [takes over](recover-takeover.md) after 15 s of the command's silence.
+
+**Wrong guess.** The first version took any survivor with a map of the old generation for one that had not started the new. A wiped one gets such a map by joining again.
+`TestTakeoverWithdrawsNothingBesideAWipedSurvivor` showed that.
+
+**Tests.** `TestClusterResumesAfterAnInterruptedRecover` was an expected failure. It now requires a read and a write after every delay. `takeover_test.go` has the others.

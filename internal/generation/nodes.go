@@ -150,7 +150,7 @@ func (r *Run) callNode(node *wire.Node, request *wire.RecoveryRequest, deadline 
 	if r.done == nil {
 		return
 	}
-	r.config.Router.CallNode(node.Address, wrapRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recovery{Recovery: request}}), attemptTimeout, func(response *wire.Response) {
+	r.config.Router.CallNode(node.Address, wrapRecoveryRequest(request), attemptTimeout, func(response *wire.Response) {
 		found, failure := response.GetAdmin().GetInspection(), response.Error
 		if report := found.GetReport(); report.GetNodeId() != 0 && report.NodeId != node.Id {
 			failure = rpc.Errorf(wire.ErrorCode_CONFLICT, "the address leads to node %d", report.NodeId)
@@ -169,6 +169,10 @@ func (r *Run) callNode(node *wire.Node, request *wire.RecoveryRequest, deadline 
 			done(failure)
 		}
 	})
+}
+
+func wrapRecoveryRequest(request *wire.RecoveryRequest) *wire.Request {
+	return wrapRequest(&wire.AdminRequest{Body: &wire.AdminRequest_Recovery{Recovery: request}})
 }
 
 func wrapRequest(request *wire.AdminRequest) *wire.Request {

@@ -11,6 +11,7 @@
 //
 // A run keeps no state that its successor needs, except the map's PendingRecovery. After a failure at any step, another run starts
 // another generation, from logs that may belong to several. The terms order those logs as they do within a generation.
+// A survivor takes over a run that has ended too early (takeover.go).
 package generation
 
 import (
@@ -70,6 +71,7 @@ type Run struct {
 	done   func(Result, error) // nil once the run has ended.
 	result Result
 
+	isTakeover        bool
 	hasInspectedTwice bool     // See inspectAgain.
 	confirmedNodeIDs  []uint32 // Of Config.CurrentNodes.
 
@@ -181,9 +183,11 @@ func copyPositions(logs, earlierLogs []*wire.ReplicaLog) {
 }
 
 func (r *Run) freeze() {
-	nodeCount := len(r.newestMap.Nodes)
+	nodeCount, processes := len(r.newestMap.Nodes), r.listSurvivorProcesses()
+	r.scheduleRenewal(processes)
 	r.callSurvivors(func(node *wire.Node) *wire.RecoveryRequest {
-		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Freeze{Freeze: &wire.FreezeRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId}}}
+		request := &wire.FreezeRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, Survivors: processes}
+		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Freeze{Freeze: request}}
 	}, func(err error) {
 		if err == nil && len(r.newestMap.Nodes) != nodeCount {
 			err = errors.New("a node has joined the cluster")
@@ -200,14 +204,16 @@ func (r *Run) freeze() {
 
 // withdraw releases the nodes from the promise of a run that has started the generation nowhere, and ends it with cause.
 func (r *Run) withdraw(cause error) {
-	r.callSurvivors(func(*wire.Node) *wire.RecoveryRequest {
-		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Withdraw{Withdraw: r.promise}}
-	}, func(err error) {
+	r.callSurvivors(r.newWithdrawal, func(err error) {
 		if err == nil {
 			r.promise = nil
 		}
 		r.finish(cause)
 	})
+}
+
+func (r *Run) newWithdrawal(*wire.Node) *wire.RecoveryRequest {
+	return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Withdraw{Withdraw: r.promise}}
 }
 
 func (r *Run) start(plan *Plan) {

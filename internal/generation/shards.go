@@ -76,7 +76,7 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 
 func (r *Run) openLosslessShards() {
 	r.settle(r.result.LossyShards, func() {
-		r.finish(&DataLossError{Shards: r.result.LossyShards, UnreadableShards: r.plan.UnreadableShards, AreClosed: true})
+		r.finishWithClosedShards(&DataLossError{Shards: r.result.LossyShards, UnreadableShards: r.plan.UnreadableShards, AreClosed: true})
 	})
 }
 
@@ -94,7 +94,7 @@ func (r *Run) settle(closed []keyspace.GroupID, next func()) {
 func (r *Run) openAllShards() {
 	r.settle(nil, func() {
 		if len(r.damagedShards) > 0 {
-			r.finish(fmt.Errorf("the other shards serve, but damaged tables keep %s closed; wait until `primakv status` shows a leader there", clusterstatus.NameGroups(r.damagedShards)))
+			r.finishWithClosedShards(fmt.Errorf("the other shards serve, but damaged tables keep %s closed; wait until `primakv status` shows a leader there", clusterstatus.NameGroups(r.damagedShards)))
 			return
 		}
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, func() { r.finish(nil) })

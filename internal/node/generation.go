@@ -13,13 +13,20 @@ import (
 
 // recoveryParticipant is what a process remembers of the runs of package generation. Its promises are in the identity.
 type recoveryParticipant struct {
-	// withdrawnRunIDs keeps a delayed FreezeRequest from renewing its promise.
+	// withdrawnRunIDs keeps a delayed FreezeRequest from renewing its promise, and a revoked run from starting its generation.
 	withdrawnRunIDs []uint64
 	startedRunID    uint64
 	// isStarting means that the node is leaving its generation.
 	isStarting bool
 	// frozenLogs is the latest answer to a FreezeRequest.
 	frozenLogs []*wire.ReplicaLog
+	watched    *watchedRun // nil unless this node may have to take over a run.
+}
+
+func (p *recoveryParticipant) refuseRun(promise *wire.GenerationPromise) {
+	if !slices.Contains(p.withdrawnRunIDs, promise.RunId) {
+		p.withdrawnRunIDs = append(p.withdrawnRunIDs, promise.RunId)
+	}
 }
 
 func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
@@ -31,12 +38,19 @@ func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
 		replyWith(&wire.NodeInspection{Report: &wire.NodeReport{ProcessId: n.getProcessID()}})
 	case host == nil:
 		call.Fail(describeUninitialized(wire.ErrorCode_CONFLICT))
+	case request.GetRenew() != nil:
+		n.participant.postponeTakeover(request.GetRenew())
+		call.Reply(new(wire.Response))
 	case n.participant.isStarting || n.identity.record.Phase != wire.InitPhase_PHASE_INITIALIZED:
 		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the node is storing its identity"))
 	case request.GetInspect():
 		n.inspect(host, replyWith)
 	case request.GetFreeze().GetPromise() != nil:
 		n.handleFreeze(call, host, request.GetFreeze(), replyWith)
+	case request.GetRevoke() != nil:
+		n.participant.refuseRun(request.GetRevoke())
+		n.participant.postponeTakeover(request.GetRevoke())
+		n.inspect(host, replyWith)
 	case request.GetWithdraw() != nil:
 		n.handleWithdraw(call, host, request.GetWithdraw())
 	case request.GetStart().GetPromise() != nil:
@@ -96,6 +110,7 @@ func (n *Node) handleFreeze(call rpc.Call, host *multiraft.Host, request *wire.F
 		n.config.Logger.Warn("stopping all replicas for a recovery", "generation", promise.Generation)
 		promises = append(slices.Clone(promises), promise)
 		host.Freeze()
+		n.watchRun(request)
 	}
 	n.savePromises(promises, record.ClusterMap, func() {
 		n.inspect(host, func(inspection *wire.NodeInspection) {
@@ -107,7 +122,9 @@ func (n *Node) handleFreeze(call rpc.Call, host *multiraft.Host, request *wire.F
 
 // handleWithdraw leaves the node frozen if it has another promise, whose run may have started its generation elsewhere.
 func (n *Node) handleWithdraw(call rpc.Call, host *multiraft.Host, promise *wire.GenerationPromise) {
-	n.participant.withdrawnRunIDs = append(n.participant.withdrawnRunIDs, promise.RunId)
+	if n.participant.refuseRun(promise); n.participant.isWatching(promise) {
+		n.participant.watched = nil
+	}
 	remaining := slices.DeleteFunc(slices.Clone(n.identity.record.Promises), func(other *wire.GenerationPromise) bool { return proto.Equal(other, promise) })
 	if len(remaining) == 0 {
 		host.Unfreeze()
@@ -121,7 +138,7 @@ func (n *Node) handleStartGeneration(call rpc.Call, host *multiraft.Host, reques
 		call.Fail(failure)
 	case request.Promise.RunId == n.participant.startedRunID:
 		call.Reply(new(wire.Response))
-	case !proto.Equal(request.Promise, n.getLatestPromise()):
+	case !proto.Equal(request.Promise, n.getLatestPromise()), slices.Contains(n.participant.withdrawnRunIDs, request.Promise.RunId):
 		call.Fail(newSupersededError(request.Promise))
 	case !n.isValidStart(request):
 		call.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the plan of generation %d does not match node %d", request.Promise.Generation, n.identity.record.NodeId))

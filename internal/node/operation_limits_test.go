@@ -10,34 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/coordinator"
-	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/knownbug"
 )
-
-// The command is cancelled after increasing delays. See journal/bug-interrupted-recover-freezes-the-cluster.md.
-func TestClusterResumesAfterAnInterruptedRecover(t *testing.T) {
-	var violation error
-	for delay := networkDelay; violation == nil; delay += max(networkDelay, delay/4) {
-		c := startCluster(t, 3, 1, Config{})
-		c.stopNode(3)
-		c.scheduler.Advance(10 * time.Second)
-		run := c.startRecovery(generation.Config{}, 3)
-		if c.scheduler.Advance(delay); run.isDone {
-			require.NoError(t, run.err)
-			break
-		}
-		run.Cancel(errRunCancelled)
-		c.scheduler.Advance(time.Minute)
-		if failure := c.callLeader(newTimestampRequest()).Error; failure != nil {
-			violation = fmt.Errorf("no timestamp a minute after recover was interrupted at %v: %v", delay, failure)
-			require.NoError(t, c.tryRecover(3))
-			c.writeValue("value")
-		}
-	}
-	knownbug.Expect(t, violation)
-}
 
 // See journal/bug-lossless-recover-aborts-transactions.md.
 func TestTransactionsOutlastALosslessRecover(t *testing.T) {

@@ -2856,6 +2856,8 @@ type RecoveryRequest struct {
 	//	*RecoveryRequest_Freeze
 	//	*RecoveryRequest_Withdraw
 	//	*RecoveryRequest_Start
+	//	*RecoveryRequest_Renew
+	//	*RecoveryRequest_Revoke
 	Step          isRecoveryRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2934,6 +2936,24 @@ func (x *RecoveryRequest) GetStart() *StartGenerationRequest {
 	return nil
 }
 
+func (x *RecoveryRequest) GetRenew() *GenerationPromise {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryRequest_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryRequest) GetRevoke() *GenerationPromise {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryRequest_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isRecoveryRequest_Step interface {
 	isRecoveryRequest_Step()
 }
@@ -2948,12 +2968,22 @@ type RecoveryRequest_Freeze struct {
 }
 
 type RecoveryRequest_Withdraw struct {
-	// The run will start its generation on no node.
+	// The run will start its generation on no node, or has started it on all and needs no takeover.
 	Withdraw *GenerationPromise `protobuf:"bytes,3,opt,name=withdraw,proto3,oneof"`
 }
 
 type RecoveryRequest_Start struct {
 	Start *StartGenerationRequest `protobuf:"bytes,4,opt,name=start,proto3,oneof"`
+}
+
+type RecoveryRequest_Renew struct {
+	// The run is alive, so no node takes it over. From cluster version 5 on.
+	Renew *GenerationPromise `protobuf:"bytes,5,opt,name=renew,proto3,oneof"`
+}
+
+type RecoveryRequest_Revoke struct {
+	// The node stays frozen, but refuses to start the run's generation. It answers with a NodeInspection. From cluster version 5 on.
+	Revoke *GenerationPromise `protobuf:"bytes,6,opt,name=revoke,proto3,oneof"`
 }
 
 func (*RecoveryRequest_Inspect) isRecoveryRequest_Step() {}
@@ -2963,6 +2993,10 @@ func (*RecoveryRequest_Freeze) isRecoveryRequest_Step() {}
 func (*RecoveryRequest_Withdraw) isRecoveryRequest_Step() {}
 
 func (*RecoveryRequest_Start) isRecoveryRequest_Step() {}
+
+func (*RecoveryRequest_Renew) isRecoveryRequest_Step() {}
+
+func (*RecoveryRequest_Revoke) isRecoveryRequest_Step() {}
 
 // NodeInspection has only report.process_id if the node is not initialized.
 type NodeInspection struct {
@@ -4266,12 +4300,14 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"]\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12-\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"\xe9\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"\xdd\x02\n" +
 	"\x0fRecoveryRequest\x12\x1a\n" +
 	"\ainspect\x18\x01 \x01(\bH\x00R\ainspect\x125\n" +
 	"\x06freeze\x18\x02 \x01(\v2\x1b.primakv.wire.FreezeRequestH\x00R\x06freeze\x12=\n" +
 	"\bwithdraw\x18\x03 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\bwithdraw\x12<\n" +
-	"\x05start\x18\x04 \x01(\v2$.primakv.wire.StartGenerationRequestH\x00R\x05startB\x06\n" +
+	"\x05start\x18\x04 \x01(\v2$.primakv.wire.StartGenerationRequestH\x00R\x05start\x127\n" +
+	"\x05renew\x18\x05 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\x05renew\x129\n" +
+	"\x06revoke\x18\x06 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\x06revokeB\x06\n" +
 	"\x04step\"\xe8\x01\n" +
 	"\x0eNodeInspection\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.primakv.wire.NodeReportR\x06report\x129\n" +
@@ -4515,42 +4551,44 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	59, // 48: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
 	55, // 49: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
 	37, // 50: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
-	25, // 51: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
-	13, // 52: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 53: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
-	60, // 54: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	55, // 55: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	13, // 56: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	61, // 57: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	42, // 58: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	43, // 59: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	43, // 60: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	11, // 61: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	44, // 62: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	62, // 63: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	51, // 64: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 65: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	57, // 66: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	56, // 67: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
-	54, // 68: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	58, // 69: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	27, // 70: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	13, // 71: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	48, // 72: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 73: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	46, // 74: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	63, // 75: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	47, // 76: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	11, // 77: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	49, // 78: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	49, // 79: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	7,  // 80: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	49, // 81: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	55, // 51: primakv.wire.RecoveryRequest.renew:type_name -> primakv.wire.GenerationPromise
+	55, // 52: primakv.wire.RecoveryRequest.revoke:type_name -> primakv.wire.GenerationPromise
+	25, // 53: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	13, // 54: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 55: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	60, // 56: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	55, // 57: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	13, // 58: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	61, // 59: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	42, // 60: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	43, // 61: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	43, // 62: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 63: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	44, // 64: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	62, // 65: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	51, // 66: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 67: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	57, // 68: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	56, // 69: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	54, // 70: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	58, // 71: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 72: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 73: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	48, // 74: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 75: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	46, // 76: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	63, // 77: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	47, // 78: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 79: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	49, // 80: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	49, // 81: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	7,  // 82: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	49, // 83: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4593,6 +4631,8 @@ func file_wire_cluster_proto_init() {
 		(*RecoveryRequest_Freeze)(nil),
 		(*RecoveryRequest_Withdraw)(nil),
 		(*RecoveryRequest_Start)(nil),
+		(*RecoveryRequest_Renew)(nil),
+		(*RecoveryRequest_Revoke)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

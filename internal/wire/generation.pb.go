@@ -81,7 +81,9 @@ type FreezeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Promise *GenerationPromise     `protobuf:"bytes,1,opt,name=promise,proto3" json:"promise,omitempty"`
 	// NodeReport.process_id of the inspection.
-	ProcessId     uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ProcessId uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// All recipients, which take over the run if it stops renewing its promise. It is empty before cluster version 5.
+	Survivors     []*SurvivorProcess `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,74 @@ func (x *FreezeRequest) GetProcessId() uint64 {
 	return 0
 }
 
+func (x *FreezeRequest) GetSurvivors() []*SurvivorProcess {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+type SurvivorProcess struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// As in FreezeRequest.
+	ProcessId     uint64 `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurvivorProcess) Reset() {
+	*x = SurvivorProcess{}
+	mi := &file_wire_generation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurvivorProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurvivorProcess) ProtoMessage() {}
+
+func (x *SurvivorProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_generation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurvivorProcess.ProtoReflect.Descriptor instead.
+func (*SurvivorProcess) Descriptor() ([]byte, []int) {
+	return file_wire_generation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SurvivorProcess) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SurvivorProcess) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *SurvivorProcess) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 // ReplicaLog describes the log of a replica that has data.
 type ReplicaLog struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -155,7 +225,7 @@ type ReplicaLog struct {
 
 func (x *ReplicaLog) Reset() {
 	*x = ReplicaLog{}
-	mi := &file_wire_generation_proto_msgTypes[2]
+	mi := &file_wire_generation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +237,7 @@ func (x *ReplicaLog) String() string {
 func (*ReplicaLog) ProtoMessage() {}
 
 func (x *ReplicaLog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[2]
+	mi := &file_wire_generation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +250,7 @@ func (x *ReplicaLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaLog.ProtoReflect.Descriptor instead.
 func (*ReplicaLog) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{2}
+	return file_wire_generation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaLog) GetGroup() uint32 {
@@ -263,7 +333,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_wire_generation_proto_msgTypes[3]
+	mi := &file_wire_generation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +345,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[3]
+	mi := &file_wire_generation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +358,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{3}
+	return file_wire_generation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -314,7 +384,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_wire_generation_proto_msgTypes[4]
+	mi := &file_wire_generation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +396,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[4]
+	mi := &file_wire_generation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +409,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{4}
+	return file_wire_generation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VoterSet) GetReplicaIds() []uint64 {
@@ -365,7 +435,7 @@ type GroupRestart struct {
 
 func (x *GroupRestart) Reset() {
 	*x = GroupRestart{}
-	mi := &file_wire_generation_proto_msgTypes[5]
+	mi := &file_wire_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +447,7 @@ func (x *GroupRestart) String() string {
 func (*GroupRestart) ProtoMessage() {}
 
 func (x *GroupRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[5]
+	mi := &file_wire_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +460,7 @@ func (x *GroupRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRestart.ProtoReflect.Descriptor instead.
 func (*GroupRestart) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{5}
+	return file_wire_generation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupRestart) GetGroup() uint32 {
@@ -437,7 +507,7 @@ type PendingRecovery struct {
 
 func (x *PendingRecovery) Reset() {
 	*x = PendingRecovery{}
-	mi := &file_wire_generation_proto_msgTypes[6]
+	mi := &file_wire_generation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +519,7 @@ func (x *PendingRecovery) String() string {
 func (*PendingRecovery) ProtoMessage() {}
 
 func (x *PendingRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[6]
+	mi := &file_wire_generation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +532,7 @@ func (x *PendingRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRecovery.ProtoReflect.Descriptor instead.
 func (*PendingRecovery) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{6}
+	return file_wire_generation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingRecovery) GetLossyShards() []uint32 {
@@ -504,7 +574,7 @@ type RecoveryUpdate struct {
 
 func (x *RecoveryUpdate) Reset() {
 	*x = RecoveryUpdate{}
-	mi := &file_wire_generation_proto_msgTypes[7]
+	mi := &file_wire_generation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +586,7 @@ func (x *RecoveryUpdate) String() string {
 func (*RecoveryUpdate) ProtoMessage() {}
 
 func (x *RecoveryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[7]
+	mi := &file_wire_generation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +599,7 @@ func (x *RecoveryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryUpdate.ProtoReflect.Descriptor instead.
 func (*RecoveryUpdate) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{7}
+	return file_wire_generation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryUpdate) GetGeneration() uint64 {
@@ -638,7 +708,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_wire_generation_proto_msgTypes[8]
+	mi := &file_wire_generation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +720,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[8]
+	mi := &file_wire_generation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +733,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{8}
+	return file_wire_generation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardList) GetShards() []uint32 {
@@ -690,7 +760,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_wire_generation_proto_msgTypes[9]
+	mi := &file_wire_generation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +772,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[9]
+	mi := &file_wire_generation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +785,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{9}
+	return file_wire_generation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LossReport) GetGeneration() uint64 {
@@ -773,7 +843,7 @@ type ShardLoss struct {
 
 func (x *ShardLoss) Reset() {
 	*x = ShardLoss{}
-	mi := &file_wire_generation_proto_msgTypes[10]
+	mi := &file_wire_generation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +855,7 @@ func (x *ShardLoss) String() string {
 func (*ShardLoss) ProtoMessage() {}
 
 func (x *ShardLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[10]
+	mi := &file_wire_generation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +868,7 @@ func (x *ShardLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoss.ProtoReflect.Descriptor instead.
 func (*ShardLoss) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{10}
+	return file_wire_generation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardLoss) GetShard() uint32 {
@@ -831,7 +901,7 @@ type LossReports struct {
 
 func (x *LossReports) Reset() {
 	*x = LossReports{}
-	mi := &file_wire_generation_proto_msgTypes[11]
+	mi := &file_wire_generation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +913,7 @@ func (x *LossReports) String() string {
 func (*LossReports) ProtoMessage() {}
 
 func (x *LossReports) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[11]
+	mi := &file_wire_generation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +926,7 @@ func (x *LossReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReports.ProtoReflect.Descriptor instead.
 func (*LossReports) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{11}
+	return file_wire_generation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LossReports) GetReports() []*LossReport {
@@ -875,11 +945,17 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"i\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"\xa6\x01\n" +
 	"\rFreezeRequest\x129\n" +
 	"\apromise\x18\x01 \x01(\v2\x1f.primakv.wire.GenerationPromiseR\apromise\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\x06R\tprocessId\"\xbe\x03\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12;\n" +
+	"\tsurvivors\x18\x03 \x03(\v2\x1d.primakv.wire.SurvivorProcessR\tsurvivors\"c\n" +
+	"\x0fSurvivorProcess\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessId\"\xbe\x03\n" +
 	"\n" +
 	"ReplicaLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -955,40 +1031,42 @@ func file_wire_generation_proto_rawDescGZIP() []byte {
 	return file_wire_generation_proto_rawDescData
 }
 
-var file_wire_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_generation_proto_goTypes = []any{
 	(*GenerationPromise)(nil), // 0: primakv.wire.GenerationPromise
 	(*FreezeRequest)(nil),     // 1: primakv.wire.FreezeRequest
-	(*ReplicaLog)(nil),        // 2: primakv.wire.ReplicaLog
-	(*LogPosition)(nil),       // 3: primakv.wire.LogPosition
-	(*VoterSet)(nil),          // 4: primakv.wire.VoterSet
-	(*GroupRestart)(nil),      // 5: primakv.wire.GroupRestart
-	(*PendingRecovery)(nil),   // 6: primakv.wire.PendingRecovery
-	(*RecoveryUpdate)(nil),    // 7: primakv.wire.RecoveryUpdate
-	(*ShardList)(nil),         // 8: primakv.wire.ShardList
-	(*LossReport)(nil),        // 9: primakv.wire.LossReport
-	(*ShardLoss)(nil),         // 10: primakv.wire.ShardLoss
-	(*LossReports)(nil),       // 11: primakv.wire.LossReports
-	(*PartialTxn)(nil),        // 12: primakv.wire.PartialTxn
+	(*SurvivorProcess)(nil),   // 2: primakv.wire.SurvivorProcess
+	(*ReplicaLog)(nil),        // 3: primakv.wire.ReplicaLog
+	(*LogPosition)(nil),       // 4: primakv.wire.LogPosition
+	(*VoterSet)(nil),          // 5: primakv.wire.VoterSet
+	(*GroupRestart)(nil),      // 6: primakv.wire.GroupRestart
+	(*PendingRecovery)(nil),   // 7: primakv.wire.PendingRecovery
+	(*RecoveryUpdate)(nil),    // 8: primakv.wire.RecoveryUpdate
+	(*ShardList)(nil),         // 9: primakv.wire.ShardList
+	(*LossReport)(nil),        // 10: primakv.wire.LossReport
+	(*ShardLoss)(nil),         // 11: primakv.wire.ShardLoss
+	(*LossReports)(nil),       // 12: primakv.wire.LossReports
+	(*PartialTxn)(nil),        // 13: primakv.wire.PartialTxn
 }
 var file_wire_generation_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.FreezeRequest.promise:type_name -> primakv.wire.GenerationPromise
-	3,  // 1: primakv.wire.ReplicaLog.term_starts:type_name -> primakv.wire.LogPosition
-	3,  // 2: primakv.wire.ReplicaLog.committed:type_name -> primakv.wire.LogPosition
-	3,  // 3: primakv.wire.ReplicaLog.last:type_name -> primakv.wire.LogPosition
-	4,  // 4: primakv.wire.ReplicaLog.voter_sets:type_name -> primakv.wire.VoterSet
-	3,  // 5: primakv.wire.ReplicaLog.replicated:type_name -> primakv.wire.LogPosition
-	9,  // 6: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
-	8,  // 7: primakv.wire.RecoveryUpdate.add_lossy_shards:type_name -> primakv.wire.ShardList
-	8,  // 8: primakv.wire.RecoveryUpdate.skip_shards:type_name -> primakv.wire.ShardList
-	10, // 9: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
-	12, // 10: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
-	9,  // 11: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 1: primakv.wire.FreezeRequest.survivors:type_name -> primakv.wire.SurvivorProcess
+	4,  // 2: primakv.wire.ReplicaLog.term_starts:type_name -> primakv.wire.LogPosition
+	4,  // 3: primakv.wire.ReplicaLog.committed:type_name -> primakv.wire.LogPosition
+	4,  // 4: primakv.wire.ReplicaLog.last:type_name -> primakv.wire.LogPosition
+	5,  // 5: primakv.wire.ReplicaLog.voter_sets:type_name -> primakv.wire.VoterSet
+	4,  // 6: primakv.wire.ReplicaLog.replicated:type_name -> primakv.wire.LogPosition
+	10, // 7: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
+	9,  // 8: primakv.wire.RecoveryUpdate.add_lossy_shards:type_name -> primakv.wire.ShardList
+	9,  // 9: primakv.wire.RecoveryUpdate.skip_shards:type_name -> primakv.wire.ShardList
+	11, // 10: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
+	13, // 11: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
+	10, // 12: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_generation_proto_init() }
@@ -997,7 +1075,7 @@ func file_wire_generation_proto_init() {
 		return
 	}
 	file_wire_settlement_proto_init()
-	file_wire_generation_proto_msgTypes[7].OneofWrappers = []any{
+	file_wire_generation_proto_msgTypes[8].OneofWrappers = []any{
 		(*RecoveryUpdate_AddLoss)(nil),
 		(*RecoveryUpdate_Finish)(nil),
 		(*RecoveryUpdate_Acknowledge)(nil),
@@ -1010,7 +1088,7 @@ func file_wire_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_generation_proto_rawDesc), len(file_wire_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

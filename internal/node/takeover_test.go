@@ -1,0 +1,161 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/router"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// filteringEndpoint is the client's endpoint, for which cluster.dropsRequest applies too.
+type filteringEndpoint struct{ endpoint }
+
+func (e filteringEndpoint) SendRequest(address string, request *wire.Request) {
+	if e.dropsRequest == nil || !e.dropsRequest(request) {
+		e.endpoint.SendRequest(address, request)
+	}
+}
+
+func startClusterWithDeadNode(t *testing.T) *cluster {
+	c := startCluster(t, 3, 1, Config{})
+	c.writeValue("old")
+	c.stopNode(3)
+	c.scheduler.Advance(10 * time.Second)
+	c.client = router.New(router.Config{Loop: c.scheduler, Sender: filteringEndpoint{endpoint{cluster: c}}, Seeds: []string{getAddress(1), getAddress(2)}})
+	return c
+}
+
+func (c *cluster) isFrozen(number int) bool {
+	return len(c.getNode(number).identity.record.Promises) > 0
+}
+
+// interruptRecovery runs `recover --lost 3` until its StartGenerationRequest has reached only startedNumbers, and returns the others' requests.
+func (c *cluster) interruptRecovery(startedNumbers ...int) (droppedByNumber map[int]*wire.Request) {
+	droppedByNumber = map[int]*wire.Request{}
+	c.dropsRequest = func(request *wire.Request) bool {
+		for number := 1; number <= 2; number++ {
+			if start := request.GetAdmin().GetRecovery().GetStart(); start != nil && start.ProcessId == c.getNode(number).getProcessID() && !slices.Contains(startedNumbers, number) {
+				droppedByNumber[number] = request.CloneVT()
+				return true
+			}
+		}
+		return false
+	}
+	run := c.startRecovery(generation.Config{}, 3)
+	c.waitUntil(networkDelay, func() bool { return len(droppedByNumber) == 2-len(startedNumbers) })
+	c.scheduler.Advance(time.Second)
+	run.Cancel(errRunCancelled)
+	c.dropsRequest = nil
+	return droppedByNumber
+}
+
+func TestClusterResumesAfterAnInterruptedRecover(t *testing.T) {
+	for delay := networkDelay; ; delay += max(networkDelay, delay/4) {
+		c := startClusterWithDeadNode(t)
+		run := c.startRecovery(generation.Config{}, 3)
+		if c.scheduler.Advance(delay); run.isDone {
+			require.NoError(t, run.err)
+			return
+		}
+		run.Cancel(errRunCancelled)
+		c.scheduler.Advance(time.Minute)
+		require.Nil(t, c.callLeader(newTimestampRequest()).Error, "after %v", delay)
+		require.False(t, c.getStatus().IsRecoveryUnfinished, "after %v", delay)
+		require.Equal(t, "old", c.readValue())
+		c.writeValue("new")
+	}
+}
+
+func TestTakeoverBeforeTheStartRetiresNoNode(t *testing.T) {
+	for _, restartedNumbers := range [][]int{nil, {1}, {2}} {
+		c := startClusterWithDeadNode(t)
+		c.interruptRecovery()
+		for _, number := range restartedNumbers {
+			c.restartNode(number)
+		}
+		c.scheduler.Advance(time.Minute)
+		c.restartNode(3)
+		require.Zero(t, c.waitUntilReady().Generation)
+		require.Equal(t, "old", c.readValue())
+	}
+}
+
+func TestTakeoverCompletesARecoveryThatOneNodeHasStarted(t *testing.T) {
+	for number := 1; number <= 2; number++ {
+		c := startClusterWithDeadNode(t)
+		c.interruptRecovery(number)
+		c.scheduler.Advance(time.Minute)
+		require.Equal(t, "old", c.readValue())
+		c.writeValue("new")
+		c.restartNode(3)
+		c.requireRetirement(3)
+	}
+}
+
+func TestTakeoverWaitsForASurvivorThatMayHaveStarted(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	dropped := c.interruptRecovery(2)
+	c.isPartitioned = func(address, _ string) bool { return address == getAddress(2) }
+	c.scheduler.Advance(2 * time.Minute)
+	require.True(t, c.isFrozen(1))
+	require.Equal(t, wire.ErrorCode_CONFLICT, c.callNode(1, dropped[1]).Error.GetCode(), "a delayed start of the revoked run")
+
+	c.isPartitioned = nil
+	c.scheduler.Advance(time.Minute)
+	c.writeValue("new")
+}
+
+func TestTakeoverWithdrawsNothingBesideAWipedSurvivor(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.interruptRecovery(2)
+	c.startEmptyNode(2)
+	c.scheduler.Advance(time.Minute)
+	require.True(t, c.isFrozen(1))
+}
+
+func TestSlowRecoverIsNotTakenOver(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetUpdateRecovery() != nil }
+	run := c.startRecovery(generation.Config{}, 3)
+	c.scheduler.Advance(2 * time.Minute)
+	require.False(t, run.isDone)
+	c.dropsRequest = nil
+	result, err := c.finishRecovery(run)
+	require.NoError(t, err)
+	c.scheduler.Advance(time.Minute)
+	require.Equal(t, result.Generation, c.getStatus().Generation)
+}
+
+func TestTakeoverAcceptsNoDataLoss(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.restartNode(1)
+	run := c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3)
+	c.waitUntil(networkDelay/2, func() bool { return c.getNode(1).ClusterMap().Generation != 0 })
+	run.Cancel(errRunCancelled)
+	c.scheduler.Advance(2 * time.Minute)
+	require.True(t, c.getStatus().IsRecoveryUnfinished)
+	require.Equal(t, []keyspace.GroupID{1}, c.recoverWithLoss().LossyShards)
+}
+
+// Only the audit shows that shard 1 has lost a commit, so a takeover would start another generation.
+func TestRecoverThatLeavesAShardClosedIsNotTakenOver(t *testing.T) {
+	c := startCluster(t, 11, 2, Config{})
+	dead, stale, lagging := c.listShardMembers()
+	staleCopy := c.copyDisk(stale)
+	c.stopNode(lagging)
+	c.scheduler.Advance(time.Minute)
+	c.stopNode(dead)
+	c.stopNode(stale)
+	require.NoError(t, c.startNode(stale, staleCopy))
+	c.restartNode(lagging)
+	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), dead))
+	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, err)
+	c.scheduler.Advance(2 * time.Minute)
+	require.Equal(t, result.Generation, c.getStatus().Generation)
+}
