@@ -32,9 +32,12 @@ after a failed probe handshake would drop queued messages under overload. A node
 
 In the last run, 9 of the writers' 38 puts failed (8 of 47 before the fix), and one shard had no leader in the final `status`.
 
-**Cost and limits.** One field in `HealthProbe` and one value of `DelayCause`. Detection takes over 5 s. The fault is not detected with fewer than two live peers,
+**Cost and limits.** One field in `HealthProbe` and one value of `DelayCause`. Detection takes over 5 s. The fault is not detected without a live peer,
 or if only the responses to clients are lost (relays serve those). The final `status` showed the node as down; its log names the cause.
 
 **Tests.** `TestNodeWhoseResponsesAreLostDoesNotLead`, which failed before the fix, and `TestOtherSilentConnectionsBlockNoNode` in `internal/node`.
 `TestConnectionIsSilentUntilDataArrives` in `internal/transport`.
-`TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode` shows the limit as an expected failure.
+
+**Beside an unreachable node.** The first rule needed two reports, which a cluster of three cannot give while a node is down. The majority is now one of the peers
+that answer probes, even of one: no third node could then relay around the link. If that link loses the responses in both directions, both nodes are blocked and fail `/readyz`,
+and no leadership moves. `TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode` failed before.

@@ -11,12 +11,8 @@ import (
 // accepted. If only the latter are lost, no follower times out, and only the peers can tell the node.
 // See journal/bug-lost-responses.md.
 
-const (
-	// lostResponseTimeoutTicks exceeds four retransmissions of TCP and the replacement of a stalled connection.
-	lostResponseTimeoutTicks = 50
-	// minSilentConnectionCount excludes the fault of one link, which relays bypass.
-	minSilentConnectionCount = 2
-)
+// lostResponseTimeoutTicks exceeds four retransmissions of TCP and the replacement of a stalled connection.
+const lostResponseTimeoutTicks = 50
 
 // sendProbe sends probe with the state of the connection to nodeID. It does not modify probe.
 func (m *Monitor) sendProbe(nodeID uint32, probe *wire.HealthProbe) {
@@ -27,15 +23,18 @@ func (m *Monitor) sendProbe(nodeID uint32, probe *wire.HealthProbe) {
 	m.config.SendProbe(nodeID, probe)
 }
 
-// trackLostResponses counts the consecutive ticks at which most peers answer probes and report a silent connection.
+// trackLostResponses counts the consecutive ticks at which most of the peers that answer probes report a silent connection.
+// The fault of one link thus counts only if no other peer could relay the requests.
 func (m *Monitor) trackLostResponses() {
-	silentCount := 0
+	reachableCount, silentCount := 0, 0
 	for _, p := range m.peers {
-		if p.isReachable() && p.report.IsConnectionSilent {
-			silentCount++
+		if p.isReachable() {
+			if reachableCount++; p.report.IsConnectionSilent {
+				silentCount++
+			}
 		}
 	}
-	if m.lostResponseTicks++; silentCount < max(minSilentConnectionCount, len(m.peers)/2+1) {
+	if m.lostResponseTicks++; silentCount <= reachableCount/2 {
 		m.lostResponseTicks = 0
 	}
 }

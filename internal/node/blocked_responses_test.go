@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/transport"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 var _ silenceDetector = (*transport.Pool)(nil)
@@ -55,11 +52,8 @@ func TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode(t *testing.
 	c.isPartitioned = func(address, _ string) bool { return address == getAddress(3) }
 	c.dropsResponses = func(address string, _ *process) bool { return address == getAddress(1) }
 	c.scheduler.Advance(30 * time.Second)
-	var violation error
-	if leaderIDs := c.listLeaderIDs(); slices.Contains(leaderIDs, 1) {
-		violation = fmt.Errorf("the leaders are nodes %v, although the responses of node 1 are lost", leaderIDs)
-	}
-	knownbug.Expect(t, violation)
+	require.NotContains(t, c.listLeaderIDs(), uint32(1))
+	require.Nil(t, c.prewriteValue(1, c.getTimestamp(), "value", 1))
 }
 
 func TestOtherSilentConnectionsBlockNoNode(t *testing.T) {
