@@ -1,9 +1,14 @@
-# A round trip of 3 s leaves no leader (open)
+# A round trip of 3 s left no leader
 
 **Found by** reasoning about the [election model](election-model.md).
 
-**How it shows.** At a round trip of 3 s between all nodes, the terms rise and no replica serves for a minute. At 1 s the same group gets a leader.
+**How it showed.** At a round trip of 3 s between all nodes, the terms rose and no replica served for a minute. At 1 s the same group got a leader.
 
-**Cause.** The election timeout is designed for round trips of up to 1 s, and has no flag.
+**Cause.** The timeouts of an election follow the round trip to the most distant voter, but only up to 1 s, so that one slow voter does not delay the others.
 
-**Tests.** `TestElectionConvergesAtARoundTripOfThreeSeconds` is an expected failure. No fix was attempted in this release.
+**Fix.** They also follow the round trip to the nearest quorum, up to 5 s. A slow voter that no quorum needs still adds at most 1 s per round trip. No rule for a vote changes.
+
+**Limits.** Four faults on 3 and 5 voters passed at 1.5, 2 and 3 s with 8 seeds each, in virtual time and without clients, whose own timeouts were not tested at that distance.
+At 5 s, one of 8 runs still had elections 3 minutes after a power loss with a lost disk. That was not examined.
+
+**Tests.** `TestElectionConvergesAtARoundTripOfThreeSeconds` failed before. `TestGroupRecoversFromFaultsAtARoundTripOfSeconds` has the faults.

@@ -14,6 +14,8 @@ type LoopMeter struct {
 	ticks, syncs, queueing history
 	bulkLoads              history         // Only whether an interval has a delay matters.
 	syncStarts             []time.Duration // Of the syncs in progress, the oldest first.
+	// The end and the duration of the latest sync.
+	lastSyncEnd, lastSyncDuration time.Duration
 
 	mutex         sync.Mutex // Guards the remaining fields, which are as of the last tick.
 	delays        [timescaleCount]nodeDelays
@@ -28,7 +30,17 @@ func (m *LoopMeter) BeginSync() { m.syncStarts = append(m.syncStarts, m.loop.Now
 // EndSync records the end of the oldest sync in progress.
 func (m *LoopMeter) EndSync() {
 	m.syncs.recordDelay(m.syncStarts[0], m.loop.Now())
+	m.lastSyncEnd, m.lastSyncDuration = m.loop.Now(), m.loop.Now()-m.syncStarts[0]
 	m.syncStarts = slices.Delete(m.syncStarts, 0, 1)
+}
+
+// HasSlowSyncs reports whether a sync in progress, or the latest one, has taken half of the time that blocks a node. Such nodes
+// are blocked in turn, so none is a better leader than another. An ended sync counts for longer than a peer's cooldown.
+func (m *LoopMeter) HasSlowSyncs() bool {
+	now, interval := m.loop.Now(), m.syncs[shortTerm].interval
+	threshold := hungStorageTicks * interval / speedFactor
+	return len(m.syncStarts) > 0 && now-m.syncStarts[0] >= threshold ||
+		m.lastSyncDuration >= threshold && now-m.lastSyncEnd < (maxCooldownTicks+hungStorageTicks)*interval
 }
 
 // RecordQueueing records that a request or a log entry has waited for delay. That depends on the load as

@@ -99,7 +99,12 @@ func (r *replica) shouldReplaceLeader() bool {
 }
 
 func (r *replica) isReadyToLead() bool {
-	return r.isVoter(r.id) && !r.hasApplyBacklog() && !r.needsRepair()
+	return r.isVoter(r.id) && !r.wouldLeadSlowly() && !r.needsRepair()
+}
+
+// wouldLeadSlowly reports whether the replica should take the leadership only from a leader that resigns or fails.
+func (r *replica) wouldLeadSlowly() bool {
+	return r.hasApplyBacklog() || r.worker.writer.meter.HasSlowSyncs()
 }
 
 // getCampaignRank returns the number of replicas that should campaign before this one.

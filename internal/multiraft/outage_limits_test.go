@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -57,7 +56,7 @@ func TestElectionConvergesAtARoundTripOfThreeSeconds(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.setRoundTrip(3 * time.Second)
 	c.Advance(10 * time.Second)
-	knownbug.Expect(t, c.checkServes())
+	require.NoError(t, c.checkServes())
 
 	c.setRoundTrip(time.Second)
 	require.NoError(t, c.checkServes())
@@ -65,23 +64,24 @@ func TestElectionConvergesAtARoundTripOfThreeSeconds(t *testing.T) {
 
 // See journal/bug-leaders-move-between-slow-disks.md.
 func TestLeadershipStaysAmongEquallySlowDisks(t *testing.T) {
-	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	for _, node := range c.nodes {
-		node.syncDelay = 10 * time.Second
-	}
-	getTermAfterWrites := func(seconds int) uint64 {
-		for range seconds {
-			if leaderID := c.findLeader(0); leaderID != 0 {
-				c.call(leaderID, c.makeWrite(0, 0))
+	for name, drawSyncDelay := range map[string]func(c *testCluster) time.Duration{
+		"10 s":      func(*testCluster) time.Duration { return 10 * time.Second },
+		"15 s":      func(*testCluster) time.Duration { return 15 * time.Second },
+		"9 to 12 s": func(c *testCluster) time.Duration { return 9*time.Second + c.drawDelay(3*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, 3, threeNodes)
+			getTermAfterWrites := func(secondCount int) uint64 {
+				for range secondCount {
+					for _, node := range c.nodes {
+						node.syncDelay = drawSyncDelay(c)
+					}
+					c.writeEverySecond(1)
+				}
+				return c.getReplica(1, 0).store.term
 			}
-			c.Advance(time.Second)
-		}
-		return c.getReplica(1, 0).store.term
+			require.Equal(t, getTermAfterWrites(120), getTermAfterWrites(480))
+			require.NotZero(t, c.acknowledged[0])
+		})
 	}
-	var violation error
-	if firstTerm, lastTerm := getTermAfterWrites(120), getTermAfterWrites(480); lastTerm != firstTerm {
-		violation = fmt.Errorf("the term rose from %d to %d between minutes 2 and 10, without a new fault", firstTerm, lastTerm)
-	}
-	require.NotZero(t, c.acknowledged[0])
-	knownbug.ExpectRace(t, violation)
 }

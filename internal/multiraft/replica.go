@@ -228,7 +228,7 @@ func (r *replica) send(message *wire.RaftMessage) {
 	message.Group, message.From = r.group, r.id
 	r.recovery.Stamp(message)
 	r.addWitness(message)
-	message.HasApplyBacklog = r.hasApplyBacklog()
+	message.HasApplyBacklog = r.wouldLeadSlowly()
 	message.IsShortOfMemory = r.shouldReportMemoryShortage()
 	message.RepairIndex, message.IsShuttingDown = r.getRepairIndex(), r.worker.isShuttingDown
 	if message.To == r.id {

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -13,6 +14,8 @@ import (
 const (
 	// maxRoundTrip bounds the delay that one slow voter adds to an election.
 	maxRoundTrip = time.Second
+	// maxQuorumRoundTrip replaces it for a voter without which there is no quorum.
+	maxQuorumRoundTrip = 5 * time.Second
 	// roundTripsPerElectionStep has a margin of one. A vote that needs a probe takes two round trips, and so does
 	// the first response of a follower that must rejoin.
 	roundTripsPerElectionStep = 3
@@ -20,17 +23,38 @@ const (
 
 // countElectionStepTicks returns the time to allow for one step of an election with the most distant reachable voter.
 func (r *replica) countElectionStepTicks() int {
-	var roundTrip time.Duration
+	roundTrip := r.getQuorumRoundTrip()
 	for _, voters := range r.listVoterSets() {
 		for _, id := range voters {
 			nodeID := keyspace.GetNodeID(id)
 			roundTrip = max(roundTrip, min(r.worker.host.health.GetRoundTrip(nodeID), maxRoundTrip))
 			if len(voters) == 2 && len(r.worker.listRelays(r.group, nodeID)) > 0 {
-				roundTrip = 2 * maxRoundTrip // No probe measures the path through a relay.
+				roundTrip = max(roundTrip, 2*maxRoundTrip) // No probe measures the path through a relay.
 			}
 		}
 	}
 	return int(roundTripsPerElectionStep * roundTrip / r.worker.config.Timing.HeartbeatInterval)
+}
+
+// getQuorumRoundTrip returns the round trip to the nearest quorum of reachable voters, or to the most distant one if they are too few.
+// A recovering replica may need a recovery quorum.
+func (r *replica) getQuorumRoundTrip() (result time.Duration) {
+	for _, voters := range r.listVoterSets() {
+		roundTrips := make([]time.Duration, 0, 8)
+		for _, id := range voters {
+			if roundTrip := r.worker.host.health.GetRoundTrip(keyspace.GetNodeID(id)); roundTrip != 0 {
+				roundTrips = append(roundTrips, roundTrip)
+			}
+		}
+		neededCount := len(voters) / 2
+		if !r.recovery.IsTrusted() {
+			neededCount++
+		}
+		if slices.Sort(roundTrips); len(roundTrips) > 0 && neededCount > 0 {
+			result = max(result, roundTrips[min(neededCount, len(roundTrips))-1])
+		}
+	}
+	return min(result, maxQuorumRoundTrip)
 }
 
 // getCampaignTimeoutTicks scales the random part of the timeout too, since votes split within a round trip.
