@@ -8,3 +8,5 @@
   - If only a replica that knew of the two voters relayed its responses, 5 of 3,000: the other voter had missed the start of the demotion.
 - Cost: while one of two voters is silent and the third node runs, the leader's messages for it are also sent to that node, and an election step may take 6 s. The group could not commit in that state before.
 - Test: `TestDemotedNodeReturnsBesideABlockedLinkBetweenTheVoters` failed before. On three real processes with the fix, 40 writes had succeeded 9.4 s after the return (one run; none without the fix).
+- Later fix: that step of 6 s also applied to a pre-vote from before the node's return, which no relay had carried, so commits resumed only after 6 s or more. A voter now keeps
+  the usual timeout until the other has answered. `TestVotersBehindABlockedLinkElectSoonAfterTheirRelayReturns` requires a write within 3 s in virtual time, and took 5.75 s before.

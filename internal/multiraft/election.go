@@ -15,7 +15,7 @@ import (
 
 func (r *replica) campaign() {
 	r.resetElectionTimer()
-	r.timer.mayWithdraw, r.timer.hasWithdrawn = !r.isWithdrawn(), false
+	r.timer.mayWithdraw, r.timer.hasWithdrawn, r.timer.isUnanswered = !r.isWithdrawn(), false, true
 	isDeferred := r.worker.config.IsCampaignDeferred != nil && r.worker.config.IsCampaignDeferred(r.group)
 	if r.isVoter(r.id) && !isDeferred && !r.worker.isShuttingDown && !r.worker.isFrozen && r.hasReachedGeneration() && !r.isInstallingSnapshot() {
 		r.recovery.BeginCampaign()

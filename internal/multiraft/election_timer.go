@@ -32,7 +32,9 @@ type electionTimer struct {
 	// Two campaigns that start within half a round trip would both win their pre-votes, and split the vote. The candidate
 	// without precedence therefore withdraws, but not twice in a row, because the other may be unable to win.
 	mayWithdraw, hasWithdrawn bool
-	overdue                   overdueElection
+	// isUnanswered means that no other voter has sent a message since the last campaign began.
+	isUnanswered bool
+	overdue      overdueElection
 }
 
 func (t *electionTimer) restart() {

@@ -141,6 +141,7 @@ func (r *replica) tick() {
 // receive handles a well-formed message from another replica.
 func (r *replica) receive(message *wire.RaftMessage) {
 	r.mergeFence(message)
+	r.timer.isUnanswered = r.timer.isUnanswered && !r.isVoter(message.From)
 	if r.isInstallingSnapshot() && (message.Type != wire.RaftMessageType_RAFT_HEARTBEAT || message.Term != r.store.term) {
 		return // The log and the hard state must not change.
 	}

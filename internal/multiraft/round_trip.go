@@ -28,7 +28,8 @@ func (r *replica) countElectionStepTicks() int {
 		for _, id := range voters {
 			nodeID := keyspace.GetNodeID(id)
 			roundTrip = max(roundTrip, min(r.worker.host.health.GetRoundTrip(nodeID), maxRoundTrip))
-			if len(voters) == 2 && len(r.worker.listRelays(r.group, nodeID)) > 0 {
+			// The relay may have appeared after an unanswered request. A repetition discards nothing, since a late answer still counts.
+			if len(voters) == 2 && !r.timer.isUnanswered && len(r.worker.listRelays(r.group, nodeID)) > 0 {
 				roundTrip = max(roundTrip, 2*maxRoundTrip) // No probe measures the path through a relay.
 			}
 		}
