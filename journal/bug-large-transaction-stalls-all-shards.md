@@ -22,3 +22,6 @@ entry but answers heartbeats, the requests behind it time out after up to a minu
 
 **Tests.** `TestLargeEntryDelaysNoOtherGroup` and the rest of `internal/transport/streams_test.go`; `TestCopyOfAProposedPrewriteIsNotProposedAgain` and
 `TestRequestsAreKeptAliveOnlyWhileALargeEntryIsInTransit` in `internal/shard`.
+
+**Checked again.** An entry of 10 MiB is one message, and occupies a link of 50 Mbit/s for longer than the election timeout. On 3 processes behind proxies of that rate, 6 of 6 such
+transactions on one shard committed at their first attempt, and that shard had no election. `TestLargestEntryCommitsOnLinksOfFiftyMegabits` requires only the commit, since a busy machine causes elections of its own.

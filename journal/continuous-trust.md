@@ -75,6 +75,8 @@ a single node and `recover` have no peer to ask.
 - A restored leader that crashes before any peer has answered keeps its new entries until [a comparison of the logs](forked-terms.md) finds them.
 - `recover` takes a lost time or a new generation for a possible loss, but not a pause, which is far more often a stalled process.
 - Clocks that drift by 2 s between two contacts cause one needless catch-up.
+- A boot clock that jumps forward by 0.1 to 2 s makes all its node's peers appear to have lost time, so their groups elect again. To that node the jump is a short pause of its own.
+  Discounting such pauses would hide a restore from a node that lags because it was paused, which is the case that the check exists for. Reasoned, and left.
 
 ## A demotion was reported too early
 
