@@ -21,7 +21,7 @@ func TestElectorThatLosesItsTrustAfterItsVoteNeedsANewFence(t *testing.T) {
 	for _, kind := range []wire.RaftMessageType{wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, wire.RaftMessageType_RAFT_VOTE_RESPONSE} {
 		require.True(t, r.deliverVotes(kind, recovering, confirmed, confirmed, confirmed))
 	}
-	r.deliverRejoinRequest(recovering)
+	r.deliverRejoinRequest()
 	require.Empty(t, r.sent)
 	require.EqualValues(t, 11, r.peer.GetPendingFenceIndex())
 }

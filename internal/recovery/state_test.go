@@ -72,8 +72,8 @@ func (r *testReplica) deliverVote(vote *wire.RaftMessage) (isWon bool) {
 	return isWon
 }
 
-func (r *testReplica) deliverRejoinRequest(trust wire.ReplicaTrust) {
-	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, 2, trust), &r.peer, 0)
+func (r *testReplica) deliverRejoinRequest() {
+	r.HandleRejoinRequest(r.makeMessage(wire.RaftMessageType_RAFT_REJOIN, 2, recovering), &r.peer, 0)
 }
 
 func TestTrustedVoteDoesNotCountIfAnotherVoterKnowsALaterFence(t *testing.T) {
@@ -100,13 +100,13 @@ func TestRecoveringVoterGainsNothingFromAnElectionWithoutAFence(t *testing.T) {
 	require.Zero(t, r.fence)
 	require.False(t, r.deliverVotes(wire.RaftMessageType_RAFT_VOTE_RESPONSE, confirmed, recovering, recovering, confirmed))
 	require.True(t, r.deliverVote(r.makeMessage(wire.RaftMessageType_RAFT_VOTE_RESPONSE, 5, confirmed)))
-	r.deliverRejoinRequest(recovering)
+	r.deliverRejoinRequest()
 	require.Empty(t, r.sent)
 }
 
 func TestReplicaRejoinsAfterARound(t *testing.T) {
 	r := startTestReplica()
-	r.deliverRejoinRequest(recovering)
+	r.deliverRejoinRequest()
 	r.RaisePendingFence(&r.peer)
 	challenge := r.peer.probe.challenge
 	for _, response := range []*wire.RaftMessage{
@@ -123,7 +123,7 @@ func TestReplicaRejoinsAfterARound(t *testing.T) {
 func TestResponseCancelsAPendingFence(t *testing.T) {
 	r := startTestReplica()
 	for range 2 {
-		r.deliverRejoinRequest(recovering)
+		r.deliverRejoinRequest()
 		require.EqualValues(t, 11, r.peer.GetPendingFenceIndex())
 		r.peer.RecordResponse()
 		require.Zero(t, r.peer.GetPendingFenceIndex())
