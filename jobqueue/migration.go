@@ -3,6 +3,7 @@ package jobqueue
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -62,7 +63,9 @@ func (q *Queue) runMigration(ctx context.Context, client *primakv.Client, target
 		if err := steps[stepCount](ctx, client); err != nil {
 			return fmt.Errorf("step %d of %d: %w", stepCount+1, migrationStepCount, err)
 		}
-		if err := q.storeFinishedStepCount(ctx, client, stepCount+1); err != nil {
+		if isLegacy, err := q.storeFinishedStepCount(ctx, client, stepCount+1); !isLegacy && errors.Is(err, primakv.ErrDiskFull) {
+			return nil // No step is left, and the marker would only spare later calls the scan that shows that.
+		} else if err != nil {
 			return err
 		}
 	}
@@ -85,19 +88,20 @@ func (q *Queue) readFinishedStepCount(ctx context.Context, txn Txn) (int, error)
 }
 
 // storeFinishedStepCount never lowers the marker. Without a legacy counter, as in a new queue, it skips the remaining steps.
-func (q *Queue) storeFinishedStepCount(ctx context.Context, client *primakv.Client, stepCount int) error {
-	return client.Update(ctx, func(txn *primakv.Txn) error {
+func (q *Queue) storeFinishedStepCount(ctx context.Context, client *primakv.Client, stepCount int) (isLegacy bool, err error) {
+	err = client.Update(ctx, func(txn *primakv.Txn) (err error) {
 		if storedCount, err := q.readFinishedStepCount(ctx, txn); err != nil || storedCount >= stepCount {
 			return err
 		}
 		marker := layout.Marker{Version: layout.Version}
-		if isLegacy, err := q.hasCounter(ctx, txn, true); err != nil {
+		if isLegacy, err = q.hasCounter(ctx, txn, true); err != nil {
 			return err
 		} else if isLegacy {
 			marker.PendingStepCount = uint32(migrationStepCount - stepCount)
 		}
 		return txn.Put(q.keys.Marker(), layout.EncodeMarker(marker))
 	}, primakv.WithIsolation(primakv.Snapshot))
+	return isLegacy, err
 }
 
 // scanCounters calls visit for the legacy counters, or for the others, until it returns false.
