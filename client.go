@@ -52,8 +52,8 @@ func (c *Client) Close() error {
 // panics, the transaction is rolled back. After a Prepare or Commit in fn, that rollback can fail: Update
 // then returns ErrTxnCommitted, or ErrOutcomeUnknown at most a second after the end of ctx.
 //
-// Update reruns fn, until ctx ends, after ErrConflict, ErrTxnAborted, ErrOverloaded or
-// ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
+// Update reruns fn, until ctx ends or the cluster is replaced, after ErrConflict, ErrTxnAborted,
+// ErrOverloaded or ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
 // therefore have no effects outside the transaction that are unsafe to repeat.
 //
 // The first read of the first attempt may precede the snapshot's timestamp. If a concurrent
@@ -113,7 +113,7 @@ func (c *Client) Resolve(ctx context.Context, id TxnID, keys ...[]byte) (Outcome
 }
 
 // GetStatus returns the outcome of the transaction id and changes nothing. A transaction that never
-// started to commit is Pending. An error says nothing about the outcome. It is ErrTxnTooOld if
+// started to commit is Pending, and Aborted once its snapshot has been garbage collected. An error says nothing about the outcome. It is ErrTxnTooOld if
 // "primakv recover" may have lost the outcome.
 func (c *Client) GetStatus(ctx context.Context, id TxnID) (Outcome, error) {
 	return exportOutcome(c.unwrap().GetStatus(ctx, id.unwrap()))

@@ -15,8 +15,8 @@ var (
 	ErrConflict = coordinator.ErrConflict
 	// ErrTxnAborted means that the transaction was aborted, for example because its locks expired.
 	ErrTxnAborted = coordinator.ErrTxnAborted
-	// ErrOverloaded means that a shard refused new work, or that the Client could not start the
-	// transaction in time. The latter is not retried: see Client.Update.
+	// ErrOverloaded means that a shard refused new work, or that the transaction has waited too long in the Client,
+	// for its start, a shard or a contended key. The latter is not retried: see Client.Update.
 	ErrOverloaded = coordinator.ErrOverloaded
 	// ErrUnavailable means that a shard or the timestamp oracle did not answer or advance for 5 seconds.
 	ErrUnavailable = coordinator.ErrUnavailable
@@ -45,7 +45,8 @@ var (
 	// ErrTxnCommitted refuses an abort, or any further use, of a committed transaction.
 	ErrTxnCommitted = coordinator.ErrTxnCommitted
 	// ErrTxnTooOld means that the transaction's snapshot or outcome has been garbage collected, or
-	// that a recovery with data loss has lost its outcome. It does not mean that the transaction aborted.
+	// that a recovery with data loss has lost its outcome. From a call that names a TxnID or a PreparedTxn, or together
+	// with ErrOutcomeUnknown, it does not mean that the transaction aborted.
 	ErrTxnTooOld = coordinator.ErrTxnTooOld
 	// ErrNotPrepared means that the primary's shard has no record of the transaction to commit.
 	// It does not mean that the transaction aborted.

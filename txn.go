@@ -109,8 +109,8 @@ func (t *Txn) Add(key []byte, delta int64) error { return t.unwrap().Add(key, de
 
 // Commit makes all of the transaction's writes durable and visible, or none. If the commit request
 // was sent and gets no decision, as when ctx ends or the Client is closed, it fails with
-// ErrOutcomeUnknown. After any other error the transaction has not committed. A repeated call returns
-// the outcome, or continues to seek it.
+// ErrOutcomeUnknown. After an error that does not match it, the transaction has not committed. A repeated
+// call returns the outcome, or continues to seek it.
 func (t *Txn) Commit(ctx context.Context) error { return exportError(t.unwrap().Commit(ctx)) }
 
 // Rollback aborts the transaction, also after Prepare, a failed Commit or an unknown outcome. Success means

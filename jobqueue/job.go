@@ -51,7 +51,8 @@ type Job struct {
 type Lease struct {
 	JobID  ID
 	Tenant string
-	// Attempt is the fencing token: it increases with each lease of a job. It is Job.Attempt plus Job.UncountedClaims.
+	// Attempt is the fencing token: it increases with each lease of a job. It is Job.Attempt plus Job.UncountedClaims,
+	// so it starts again if the job is deleted and its ID is enqueued anew.
 	Attempt uint32
 	Expiry  time.Time
 	// Token is random, and distinguishes the lease from those of a deleted job with the same ID. A

@@ -31,8 +31,10 @@ nothing and exits with code 2. A node that has restarted or paused cannot prove 
 current. Name it in --confirm-current only if it was not restored from a copy or a snapshot, not
 named in --lost before, and has been ready since it last started on an empty store.
 
-With --accept-data-loss it continues without a proof, lists each partly applied transaction, and
-leaves a report in "primakv status" until "primakv recover --acknowledge".
+A loss that shows only once the shards have restarted leaves its shards closed, with exit code 1.
+
+With --accept-data-loss it continues without a proof, lists each partly applied transaction that it
+can identify, and leaves a report in "primakv status" until "primakv recover --acknowledge".
 
 If the command fails or is interrupted, run it again.`,
 		Example: `  primakv recover --lost 10.0.0.2:7400 --dry-run

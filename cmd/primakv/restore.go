@@ -21,7 +21,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Load a backup into an empty cluster of any size and shard count. The whole file is verified
 before anything is written.
 
-The cluster refuses applications until the restore has succeeded. If it is interrupted, run it again.`,
+From its first write, the cluster refuses applications until the restore has succeeded, or has
+reported a key that "primakv recover" has lost. If it is interrupted, run it again.`,
 		Example: `  primakv restore /backups/monday.pkv
   primakv restore --verify-only /backups/monday.pkv`,
 		Args: requireArguments("PATH"),
