@@ -24,7 +24,9 @@ func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	}
 	health := make(map[uint32]placement.Health, len(status.Nodes))
 	for _, node := range status.Nodes {
-		health[node.Id] = getPlacementHealth(node)
+		if health[node.Id] = getPlacementHealth(node); !node.Live {
+			health[node.Id] = placement.Dead // All groups are ready, so it has no replica: the leader has replaced it, or will do the same moves then.
+		}
 	}
 	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }}
 	for _, group := range ListGroups(status) {

@@ -117,6 +117,13 @@ func startClusterWithLaggingNode(t *testing.T) *cluster {
 	return c
 }
 
+// requireOnlyMissingReplica checks the problems of a cluster that a recovery has reduced to two nodes.
+func requireOnlyMissingReplica(t *testing.T, status *wire.ClusterStatus) {
+	t.Helper()
+	require.Len(t, status.Problems, 1)
+	require.Contains(t, status.Problems[0].Description, "only 2 of 3 replicas")
+}
+
 func TestRecoverChangesNothingInAHealthyCluster(t *testing.T) {
 	c := startCluster(t, 3, 2, Config{})
 	result, err := c.finishRecovery(c.startRecovery(generation.Config{}))
@@ -155,7 +162,7 @@ func TestLosslessRecoverContinuesFromTheLongestLog(t *testing.T) {
 	require.NoError(t, c.tryRecover(3))
 	require.Equal(t, "new", c.readValue())
 	status := c.waitUntilReady()
-	require.Empty(t, status.Problems)
+	requireOnlyMissingReplica(t, status)
 	require.NoError(t, c.tryRecover(3), "a repetition")
 	require.Equal(t, status.Generation, c.getStatus().Generation)
 
@@ -409,7 +416,7 @@ func TestRecoverIsRepeatableAfterAFailureAtAnyStep(t *testing.T) {
 					require.NoError(t, c.tryRecover(3), "after %v", delay)
 				}
 				require.Equal(t, "new", c.readValue(), "after %v", delay)
-				require.Empty(t, c.waitUntilReady().Problems, "after %v", delay)
+				requireOnlyMissingReplica(t, c.waitUntilReady())
 			}
 		})
 	}
