@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/primakv/primakv/internal/heaplimit"
 )
 
 // A stored key is the big-endian SpaceID, a zero byte and the key. The same ID followed by a one
@@ -178,6 +180,7 @@ func (b *pebbleBatch) Reserve(size int) {
 	b.reservedBytes = min(int64(size), b.space.engine.getReservationLimit())
 	b.space.engine.check(b.space.engine.reservations.Acquire(context.Background(), b.reservedBytes))
 	if b.batch.Empty() && cap(b.batch.Repr()) < size {
+		heaplimit.WaitIfFarExceeded(size)
 		b.space.engine.check(b.batch.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+size)))
 	}
 }
@@ -227,10 +230,13 @@ func (b *pebbleBatch) Commit() {
 		engine.widenTables(b.batch)
 	}
 	// Pebble retains a large batch on the Go heap until it has flushed it. One that needs all reservations keeps them until then.
-	mustFlush := b.reservedBytes == engine.getReservationLimit() && int64(b.batch.Len()) > engine.getMemTableSize()
-	mustFlush = engine.exceedsUnflushedLimit(b.batch.Len()) || mustFlush
+	isRetained := b.reservedBytes == engine.getReservationLimit() && int64(b.batch.Len()) > engine.getMemTableSize()
+	mustFlush := engine.exceedsUnflushedLimit(b.batch.Len()) || isRetained
 	b.apply()
 	if mustFlush {
+		engine.check(engine.db.Flush())
+	}
+	if isRetained { // The array of Pebble's queue of memtables refers to a flushed batch until a further one reallocates it.
 		engine.check(engine.db.Flush())
 	}
 	b.Discard()

@@ -23,7 +23,9 @@ func (r *replica) acknowledgeAppend(response *raftpb.Message) {
 	if held := r.heldAcknowledgement; held.GetTerm() != response.GetTerm() || held.GetIndex() < response.GetIndex() {
 		r.heldAcknowledgement = response
 	}
-	r.releaseAcknowledgement()
+	if r.releaseAcknowledgement(); r.heldAcknowledgement == response {
+		response.To = new(response.GetTo()) // Raft has pointed it into the append, which would keep its entries in memory.
+	}
 }
 
 // releaseAcknowledgement sends the held acknowledgement, or else expedites the entries that delay it.
