@@ -12,6 +12,7 @@ import (
 
 	api "github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/heaplimit"
 )
 
 const (
@@ -65,6 +66,7 @@ func (a *admission) receiveMessage(ctx context.Context, envelope []byte, source 
 		return nil, err
 	}
 	bodySize := len(envelope) + int(size)
+	heaplimit.WaitIfFarExceeded(bodySize)
 	body, err := appendUntilEnd(append(make([]byte, 0, bodySize+1), envelope...), source) // The spare byte detects excess data.
 	if err == nil && len(body) != bodySize {
 		err = newArgumentError("the message does not have its declared size of %d bytes", size)

@@ -20,7 +20,9 @@ func TestWaitIfFarExceededCollectsOnlyForLargeSizesFarAboveTheLimit(t *testing.T
 		runtime.ReadMemStats(&after)
 		return after.NumForcedGC - before.NumForcedGC
 	}
-	require.Zero(t, countCollections(usage/8*7, MinLargeSize))
+	require.Zero(t, countCollections(usage/32*31, MinLargeSize))
+	require.Positive(t, countCollections(usage/8*7, MinLargeSize), "the excess has used up the margin of a node")
+	require.Positive(t, countCollections(usage, int(usage/8)), "the allocation itself counts")
 	require.Zero(t, countCollections(usage/2, MinLargeSize-1))
 	require.Positive(t, countCollections(usage/2, MinLargeSize))
 	runtime.KeepAlive(buffer)

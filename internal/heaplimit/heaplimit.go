@@ -13,6 +13,9 @@ import (
 // MinLargeSize is the size, in bytes, from which an allocation justifies the cost of IsExceeded.
 const MinLargeSize = 128 << 10
 
+// farExcessDivisor keeps the excess of WaitIfFarExceeded within half of a node's margin, which is at least 1/8 of its limit.
+const farExcessDivisor = 16
+
 // IsExceeded reports whether the memory in use, garbage included, exceeds the limit of debug.SetMemoryLimit.
 func IsExceeded() bool {
 	usage, limit := readUsage()
@@ -44,12 +47,12 @@ func RecordAllocation(size int) {
 func IsCollecting() bool { return isCollecting.Load() }
 
 // WaitIfFarExceeded is WaitForCollection for the allocations of at least MinLargeSize whose delay has a cost, such as those
-// for replication. It waits only if size is that large, and the usage exceeds the limit by a quarter.
+// for replication. It waits only if size is that large, and takes the usage above the limit by 1/farExcessDivisor of it.
 func WaitIfFarExceeded(size int) {
 	if size < MinLargeSize {
 		return
 	}
-	if usage, limit := readUsage(); usage > limit+limit/4 {
+	if usage, limit := readUsage(); usage+uint64(size) > limit+limit/farExcessDivisor {
 		runtime.GC()
 	}
 }

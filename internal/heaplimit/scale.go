@@ -1,6 +1,7 @@
 package heaplimit
 
 import (
+	"math"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -15,6 +16,8 @@ const (
 	// The scale of the budgets is in units of 1/fullScale.
 	fullScale = 1 << 10
 	minScale  = fullScale / 4
+	// doublingTime is much longer than the gaps between large requests, which would otherwise refill the caches before each peak.
+	doublingTime = time.Second
 	// recheckInterval bounds the time for which the budgets of an idle process, which has no collections, stay reduced.
 	recheckInterval = 2 * time.Second
 )
@@ -24,6 +27,7 @@ var (
 
 	recheckMutex sync.Mutex
 	recheckTimer *time.Timer // Guarded by recheckMutex.
+	recordedAt   time.Time   // Likewise.
 )
 
 // ScaleLimit returns the part of a budget of limit bytes that new work may use now, which is at least a quarter.
@@ -36,8 +40,9 @@ func RecordCollection() {
 	metrics.Read(samples)
 	recheckMutex.Lock()
 	defer recheckMutex.Unlock()
-	scale := computeScale(fullScale-scaleReduction.Load(), samples[0].Value.Uint64()/4*3, samples[1].Value.Uint64())
+	scale := computeScale(fullScale-scaleReduction.Load(), samples[0].Value.Uint64()/4*3, samples[1].Value.Uint64(), time.Since(recordedAt))
 	scaleReduction.Store(fullScale - scale)
+	recordedAt = time.Now()
 	if recheckTimer != nil {
 		recheckTimer.Stop()
 	}
@@ -46,8 +51,8 @@ func RecordCollection() {
 	}
 }
 
-// computeScale returns the successor of scale after a collection that found liveSize bytes.
-func computeScale(scale int64, targetSize, liveSize uint64) int64 {
-	factor := min(float64(targetSize)/float64(max(liveSize, 1)), 2)
-	return min(max(int64(float64(scale)*factor), minScale), fullScale)
+// computeScale returns the successor of scale after a collection that found liveSize bytes, elapsed after the previous one.
+func computeScale(scale int64, targetSize, liveSize uint64, elapsed time.Duration) int64 {
+	factor := min(float64(targetSize)/float64(max(liveSize, 1)), 1+elapsed.Seconds()/doublingTime.Seconds(), 2)
+	return min(max(int64(math.Ceil(float64(scale)*factor)), minScale), fullScale)
 }

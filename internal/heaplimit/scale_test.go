@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -15,6 +16,7 @@ func TestBudgetsShrinkOnlyWhileTheLiveHeapIsNearTheLimit(t *testing.T) {
 	collectAndScale := func(collectionCount int) int64 {
 		for range collectionCount {
 			runtime.GC()
+			recordedAt = time.Now().Add(-doublingTime)
 			RecordCollection()
 		}
 		return ScaleLimit(budgetLimit)
@@ -25,4 +27,12 @@ func TestBudgetsShrinkOnlyWhileTheLiveHeapIsNearTheLimit(t *testing.T) {
 	require.EqualValues(t, budgetLimit/4, collectAndScale(10))
 	runtime.KeepAlive(buffer)
 	require.EqualValues(t, budgetLimit, collectAndScale(2))
+}
+
+func TestBudgetsStayReducedBetweenPeaks(t *testing.T) {
+	scale := int64(minScale)
+	for range 10 {
+		scale = computeScale(scale, 100, 10, doublingTime/100)
+	}
+	require.InEpsilon(t, 1.1*minScale, scale, 0.05)
 }

@@ -1,6 +1,10 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/primakv/primakv/internal/heaplimit"
+)
 
 // A follower's burst of entries takes milliseconds to apply, which would delay the leaders and the
 // appends of its loop. So it is applied outside the loop. See journal/background-apply.md.
@@ -36,6 +40,7 @@ func (r *replica) startBackgroundApply() bool {
 	guard, now, appliedCount := r.machine, r.worker.loop.Now(), 0
 	r.getMachineLoop().Go(func() {
 		for _, entry := range entries {
+			heaplimit.WaitIfFarExceeded(len(entry.Data))
 			if len(entry.Data) > 0 && !machine.ApplyInBackground(entry.Data, now) {
 				return
 			}

@@ -59,7 +59,7 @@ type BackgroundApplier interface {
 	ApplyInBackground(data []byte, now time.Duration) bool
 }
 
-// ValueLoader is a StateMachine for which a small entry may load large values from the engine.
+// ValueLoader is a StateMachine for which a small entry may load large values into its store, from the engine or from its locks.
 type ValueLoader interface {
 	// MeasureLoadedValues returns the bytes that Apply would load for data. It reads nothing from the engine.
 	MeasureLoadedValues(data []byte) int

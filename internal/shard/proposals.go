@@ -139,6 +139,5 @@ func (l *leader) propose(command *wire.ShardCommand, origin request) {
 }
 
 func (l *leader) queueCommand(command *wire.ShardCommand, origin request) {
-	valueSize, _ := l.measureCommittedValues(command)
-	l.proposals.push(command, origin, valueSize)
+	l.proposals.push(command, origin, l.measureCommittedValues(command))
 }

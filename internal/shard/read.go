@@ -35,6 +35,10 @@ func (l *leader) handleRead(r request, read *wire.ReadRequest) {
 		l.waitForIntents(r)
 		return
 	}
+	if !r.isPreloaded && l.mustDeferRead(read) { // It may have waited since CanServe, together with hundreds of others.
+		l.holdRequest(r, 0)
+		return
+	}
 	if blocker := l.readKeys(read.Keys, ts, r.isPreloaded); blocker != nil && read.HolderStartTs != 0 {
 		l.waitOrConflict(r, read.HolderStartTs, blocker)
 	} else if blocker != nil {

@@ -25,9 +25,9 @@ func TestEntryCommitsTheValuesOfOneLargeTransaction(t *testing.T) {
 	require.Len(t, h.leader.leader.proposals.entries, txnCount)
 	for range txnCount {
 		data := h.leader.TakeProposal()
-		require.Equal(t, keyspace.MaxValueSize, h.leader.MeasureLoadedValues(data))
-		require.Zero(t, h.follower.MeasureLoadedValues(data), "the follower has the values in memory")
+		require.InEpsilon(t, keyspace.MaxValueSize, h.leader.MeasureLoadedValues(data), 0.01)
+		require.InEpsilon(t, keyspace.MaxValueSize, h.follower.MeasureLoadedValues(data), 0.01, "the follower copies the values from its locks")
 		h.leader.Apply(data, true)
 	}
-	require.False(t, h.leader.locks.HasStoredValues())
+	require.False(t, h.leader.locks.HasLargeCommits())
 }

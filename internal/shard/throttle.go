@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"time"
 
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/loadcontrol"
@@ -16,15 +17,21 @@ const (
 	maxQueuedBytes        = 2 * maxEntrySize
 	// smallRequestsPerReport keeps the loops from contending for the counter of the node's throttle.
 	smallRequestsPerReport = 16
+	collectionPollInterval = 5 * time.Millisecond
 )
 
 // CanServe implements multiraft.StateMachine.
 func (s *Shard) CanServe(received *wire.Request) bool {
 	if read := received.GetRead(); read != nil {
-		return !heaplimit.IsCollecting() || !s.isLargeCachedRead(read.Keys)
+		return !s.mustDeferRead(read)
 	}
 	proposals := &s.leader.proposals
 	return proposals.queuedCount < maxQueuedCommandCount && proposals.queuedBytes < proposals.progress.getQueueLimit() || received.GetPrewrite() == nil
+}
+
+// mustDeferRead reports whether read would copy large values during a collection that other reads have started.
+func (s *Shard) mustDeferRead(read *wire.ReadRequest) bool {
+	return heaplimit.IsCollecting() && s.isLargeCachedRead(read.Keys)
 }
 
 // isLargeCachedRead reports whether the latest values of keys are large and in memory. A preload waits for a collection itself.
@@ -62,8 +69,11 @@ func (l *leader) holdRequest(r request, cost loadcontrol.Cost) {
 	if !l.reserveActiveWaiter(&r) {
 		return
 	}
-	resume := func() {
-		if l.endActiveWait(&r); l.isCurrent() {
+	var resume func()
+	resume = func() {
+		if r.Request.GetRead() != nil && heaplimit.IsCollecting() { // It would only be held again.
+			l.config.Loop.After(collectionPollInterval, resume)
+		} else if l.endActiveWait(&r); l.isCurrent() {
 			l.dispatch(r)
 		} else {
 			r.Fail(l.newStepDownError())

@@ -9,8 +9,12 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// indexOverhead is the size, in bytes, of one lock's entries in the indexes.
-const indexOverhead = 48
+const (
+	// indexOverhead is the size, in bytes, of one lock's entries in the indexes.
+	indexOverhead = 48
+	// minLargeCommitSize is the memory, in bytes, from which MeasureCommit counts a transaction of small values.
+	minLargeCommitSize = 256 << 10
+)
 
 // Budget is the memory for the locks of all tables of a node. It is safe for concurrent use.
 type Budget struct {
@@ -47,11 +51,11 @@ func (t *Table[A]) GetShare(prewrite *wire.PrewriteRequest) lockbudget.Share {
 func (t *Table[A]) chargeTxn(txn *Txn[A]) {
 	share := t.GetShare(&txn.Prewrite.PrewriteRequest)
 	t.txnCountByShare[share]++
-	if txn.values != nil {
-		t.lockValuesCount++
-	}
 	if txn.size = MeasurePrewrite[A](&txn.Prewrite.PrewriteRequest); txn.values != nil && txn.values.element == nil {
 		txn.size += txn.values.size
+	}
+	if txn.isLargeCommit() {
+		t.largeCommitCount++
 	}
 	if txn.size >= lockbudget.MinLargeSize {
 		txn.reservation = t.budget.Charge(share, txn.Prewrite.StartTs, txn.size)
@@ -64,8 +68,8 @@ func (t *Table[A]) chargeTxn(txn *Txn[A]) {
 func (t *Table[A]) refundTxn(txn *Txn[A]) {
 	share := t.GetShare(&txn.Prewrite.PrewriteRequest)
 	t.txnCountByShare[share]--
-	if txn.values != nil {
-		t.lockValuesCount--
+	if txn.isLargeCommit() {
+		t.largeCommitCount--
 	}
 	t.removeResidentValues(txn)
 	if txn.reservation != nil {
@@ -91,4 +95,19 @@ func (t *Table[A]) MeasureLargeTxns() (size int64) {
 		}
 	}
 	return size
+}
+
+func (t *Txn[A]) isLargeCommit() bool { return t.values != nil || t.size >= minLargeCommitSize }
+
+// HasLargeCommits reports whether MeasureCommit is positive for any transaction.
+func (t *Table[A]) HasLargeCommits() bool { return t.largeCommitCount > 0 }
+
+// MeasureCommit estimates the memory, in bytes, that the commit of transaction startTS adds to the store. It is 0 for a small one.
+func (t *Table[A]) MeasureCommit(startTS keyspace.Timestamp) int {
+	if t.HasLargeCommits() {
+		if txn := t.GetTxn(startTS); txn != nil && txn.isLargeCommit() {
+			return txn.size
+		}
+	}
+	return 0
 }

@@ -47,7 +47,7 @@ type Table[A any] struct {
 	budget              *Budget
 	shardCount          int
 	residentValues      residentValues
-	lockValuesCount     int                      // The transactions that have lockValues.
+	largeCommitCount    int                      // The transactions for which isLargeCommit holds.
 	unreportedLockBytes map[lockbudget.Share]int // The change in small locks since reportSmallUsage.
 	txnCountByShare     map[lockbudget.Share]int
 }

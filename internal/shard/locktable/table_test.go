@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -115,18 +116,31 @@ func TestCheckpointMovesLargeValuesToTheStore(t *testing.T) {
 	require.EqualValues(t, len(value), table.budget.ResidentValueSize())
 	checkpoint := new(wire.ShardState)
 	table.BeginCheckpoint(checkpoint)
-	require.False(t, table.HasStoredValues())
+	require.Equal(t, value, table.GetTxn(10).Prewrite.Mutations[1].Value)
 	table.EndCheckpoint()
 	require.Zero(t, table.budget.ResidentValueSize())
 
 	for _, table := range []*Table[int]{table, Open[int](checkpoint, table.store, NewBudget(64<<20), 1, 0)} {
 		txn := table.GetTxn(10)
-		size, isStored := table.MeasureValues(10)
-		require.True(t, isStored)
-		require.Equal(t, len(value), size)
+		require.Empty(t, txn.Prewrite.Mutations[1].Value)
+		require.InEpsilon(t, len(value), table.MeasureCommit(10), 0.1)
 		require.Equal(t, "small", string(table.GetMutationValue(txn, txn.Prewrite.Mutations[0])))
 		require.Equal(t, value, table.GetMutationValue(txn, txn.Prewrite.Mutations[1]))
 	}
 	table.DeleteStoredValues(table.GetTxn(10))
 	require.Empty(t, table.store)
+}
+
+func TestCommitOfManySmallValuesIsMeasured(t *testing.T) {
+	table, mutations := newTable(), make([]*wire.Mutation, 10_000)
+	for index := range mutations {
+		mutations[index] = &wire.Mutation{Key: fmt.Appendf(nil, "%05d", index)}
+	}
+	addTxn(table, 10, &wire.Mutation{Key: []byte("small")})
+	require.False(t, table.HasLargeCommits())
+	addTxn(table, 12, mutations...)
+	require.Zero(t, table.MeasureCommit(10))
+	require.Greater(t, table.MeasureCommit(12), minLargeCommitSize)
+	table.Remove(table.GetTxn(12))
+	require.False(t, table.HasLargeCommits())
 }

@@ -109,18 +109,3 @@ func (t *Table[A]) DeleteStoredValues(txn *Txn[A]) {
 		t.store.DeleteLockValues(txn.Prewrite.StartTs)
 	}
 }
-
-// HasStoredValues reports whether the values of any transaction are only in the store.
-func (t *Table[A]) HasStoredValues() bool { return t.lockValuesCount != t.residentValues.txns.Len() }
-
-// MeasureValues returns the size, in bytes, of the values of transaction startTS that a checkpoint moves to
-// the store, and whether one has done so.
-func (t *Table[A]) MeasureValues(startTS keyspace.Timestamp) (size int, isStored bool) {
-	if t.lockValuesCount == 0 {
-		return 0, false
-	}
-	if txn := t.GetTxn(startTS); txn != nil && txn.values != nil {
-		return txn.values.size, txn.values.element == nil
-	}
-	return 0, false
-}
