@@ -22,5 +22,5 @@ The operator must still repeat the command in these cases, for which `status` sa
 
 - The cluster is at version 4, or the command is of the previous release.
 - The run had started a generation with a possible loss, or one that needs a confirmation again.
-- Every survivor has restarted too, since the list is in memory. Or the node that takes over fails during its own run.
+- Every survivor has restarted too, since the list is in memory (`TestClusterResumesAfterAnInterruptedRecoverAndARestartOfAllSurvivors`). Or the node that takes over fails during its own run.
 - A survivor has lost its disk or stays down, so nobody knows whether it had started.

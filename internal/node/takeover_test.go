@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // filteringEndpoint is the client's endpoint, for which cluster.dropsRequest applies too.
@@ -84,6 +86,23 @@ func TestTakeoverBeforeTheStartRetiresNoNode(t *testing.T) {
 		require.Zero(t, c.waitUntilReady().Generation)
 		require.Equal(t, "old", c.readValue())
 	}
+}
+
+// No process remembers the run. See journal/recover-takeover.md.
+func TestClusterResumesAfterAnInterruptedRecoverAndARestartOfAllSurvivors(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.interruptRecovery()
+	c.restartNode(1)
+	c.restartNode(2)
+	c.scheduler.Advance(time.Minute)
+	var violation error
+	if failure := c.callLeader(newTimestampRequest()).Error; failure != nil {
+		violation = fmt.Errorf("no timestamp a minute after the restarts: %v", failure)
+	}
+	knownbug.Expect(t, violation)
+
+	require.NoError(t, c.tryRecover(3))
+	require.Equal(t, "old", c.readValue())
 }
 
 func TestTakeoverCompletesARecoveryThatOneNodeHasStarted(t *testing.T) {
