@@ -29,10 +29,32 @@ but it may never send another request.
 
 **Tests.** `TestFollowerThatHasLostAFractionOfASecondElectsNoLaggingLeader` failed before. `TestFollowerWhoseRestoreNoClockShowsElectsNoLaggingLeader` is an expected failure.
 
-## An independent reading
+## The proof for every rule of acknowledgement
 
-An independent tester (a model) accepted the proof's steps, but not its conclusion. It assumes that a write is acknowledged at once by any majority. Two things are left to try, both only reasoned:
+An independent tester (a model) objected that the proof assumes that any majority acknowledges a write at once. That is right, and without the assumption it gives a bound instead of an impossibility.
 
-- Acknowledge a write once all current voters have it. After a demotion, wait 2 s and confirm again before acknowledging with two. A harmful restore then loses enough time to be
-  detected, or knows of the demotion. Every write would wait for the slowest voter.
-- If the lagging node has heard the restored one after its snapshot, sequence numbers could reveal the restore.
+Let T be the longest restore that the nodes treat like no restore: 2 s if the clock jumps, because a shorter pause must not end the trust. Cut C off, snapshot V, and send a write, all at one instant.
+
+1. Suppose that A acknowledges the write, or shows it to a read, after a time t below T. Kill A at that moment, restore V and reconnect C. This is run 1.
+2. Steps 1 to 3 above use nothing of what A and V did during t, so they hold for any protocol. Run 2 is a crash beside a stall below T, and must serve. The write is lost.
+3. A safe protocol therefore holds the write until C has answered or T has passed. A cannot tell a cut link from a crash of C, or from a delay, so it must do so in those cases too.
+
+So one of three must go: safety under this restore, a failover beside a stall of up to T, or writes that do not wait up to T for a failed or slow follower. A smaller T only trades the third for the second.
+Sequence numbers do not change that: C has heard nothing since the snapshot, so it has none to compare. If C has never heard from V's process and the clock continues, T has no bound.
+
+## The attempt
+
+A prototype met the bound with one rule, in place of the tester's wait after a demotion: a leader applies an entry once all voters have it, or 2.1 s after its commit. Both cases of the expected failure then kept the write, which took 2.1 s.
+The simulator's latency tests, on three nodes with one seed, showed the price. Their p99 is 46 ms without a fault, and they require at most twice that once the cluster has adapted.
+
+| fault of one node | with the prototype |
+| --- | --- |
+| short pauses | p99 of 225 to 360 ms |
+| long pauses | p99 of 440 ms |
+| slow syncs, a hung sync, packet loss | transactions fail or do not finish within the test |
+| a crash or a power loss | the same, where the tests require normal latency after 0.2 s and 1 s |
+
+The prototype was not tuned, and on 6 and 12 nodes it failed some of those tests before their fault. But step 3 makes the wait itself unavoidable, and a transaction needs several writes in sequence, on shards of which any may have the slow replica.
+
+**Decision.** It is not shipped. It would turn every crash of any node into seconds without a commit on its shards, and let the slowest disk set the latency of the cluster, against the documented behavior beside a slow node.
+The fault that it covers needs a cut link, a crash and a restore of a running machine within 2 s of its snapshot, on a hypervisor that does not announce it.
