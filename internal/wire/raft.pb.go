@@ -1460,10 +1460,7 @@ type ReplicaState struct {
 	// In ascending order. If it is empty, any record may have changed at applied_index. A snapshot omits it.
 	Changes []*ChangeStep `protobuf:"bytes,30,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The last entries through applied_index, if they are known.
-	Checksums *EntryChecksums `protobuf:"bytes,18,opt,name=checksums,proto3" json:"checksums,omitempty"`
-	// If not 0, the replica has started empty, and lacks what its ID may have acknowledged until its log reaches this position.
-	RebuildTerm   uint64 `protobuf:"varint,19,opt,name=rebuild_term,json=rebuildTerm,proto3" json:"rebuild_term,omitempty"`
-	RebuildIndex  uint64 `protobuf:"varint,20,opt,name=rebuild_index,json=rebuildIndex,proto3" json:"rebuild_index,omitempty"`
+	Checksums     *EntryChecksums `protobuf:"bytes,18,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,20 +1619,6 @@ func (x *ReplicaState) GetChecksums() *EntryChecksums {
 		return x.Checksums
 	}
 	return nil
-}
-
-func (x *ReplicaState) GetRebuildTerm() uint64 {
-	if x != nil {
-		return x.RebuildTerm
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetRebuildIndex() uint64 {
-	if x != nil {
-		return x.RebuildIndex
-	}
-	return 0
 }
 
 // LogRecord is one record of the write-ahead log.
@@ -2099,7 +2082,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"ChangeStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc7\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8b\x05\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -2124,9 +2107,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vnode_fences\x18\x10 \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x122\n" +
 	"\achanges\x18\x1e \x03(\v2\x18.primakv.wire.ChangeStepR\achanges\x12:\n" +
-	"\tchecksums\x18\x12 \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksums\x12!\n" +
-	"\frebuild_term\x18\x13 \x01(\x04R\vrebuildTerm\x12#\n" +
-	"\rrebuild_index\x18\x14 \x01(\x04R\frebuildIndexJ\x04\b\x0f\x10\x10\"\xf9\x02\n" +
+	"\tchecksums\x18\x12 \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksumsJ\x04\b\x0f\x10\x10J\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"\xf9\x02\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +

@@ -347,8 +347,6 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.FenceTerm = m.FenceTerm
 	r.FenceIndex = m.FenceIndex
 	r.Checksums = m.Checksums.CloneVT()
-	r.RebuildTerm = m.RebuildTerm
-	r.RebuildIndex = m.RebuildIndex
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1501,20 +1499,6 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
-	if m.RebuildIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildIndex))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.RebuildTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildTerm))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x98
-	}
 	if m.Checksums != nil {
 		size, err := m.Checksums.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2503,12 +2487,6 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.Checksums != nil {
 		l = m.Checksums.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RebuildTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildTerm))
-	}
-	if m.RebuildIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildIndex))
 	}
 	if len(m.Changes) > 0 {
 		for _, e := range m.Changes {
@@ -5700,44 +5678,6 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildTerm", wireType)
-			}
-			m.RebuildTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RebuildTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIndex", wireType)
-			}
-			m.RebuildIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RebuildIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
@@ -9914,44 +9854,6 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildTerm", wireType)
-			}
-			m.RebuildTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RebuildTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIndex", wireType)
-			}
-			m.RebuildIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RebuildIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
