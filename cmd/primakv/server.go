@@ -149,6 +149,7 @@ func completeServerConfig(config *server.Config, settings *nodeSettings) error {
 		return err
 	}
 	config.SecondRuntimeDirectory = server.DefaultRuntimeDirectory
+	config.PersistentMarkerDirectory = server.DefaultPersistentMarkerDirectory
 	config.MemoryLimit = int64(settings.memoryLimit)
 	config.OutcomeRetention = settings.outcomeRetention
 	config.ReplaceAfter = settings.replaceAfter

@@ -166,6 +166,11 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	if n.config.OpenSecondMarker != nil && record.ClusterMap.ReplicationFactor == 1 {
 		secondMarker = n.config.OpenSecondMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))
 	}
+	if n.config.VerifyOnlyCopy != nil && record.ClusterMap.ReplicationFactor == 1 {
+		if err := n.config.VerifyOnlyCopy(record.ClusterMap.ClusterId, record.NodeId); err != nil {
+			return err
+		}
+	}
 	host, err := multiraft.Open(multiraft.Config{
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,

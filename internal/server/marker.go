@@ -43,17 +43,15 @@ func (s *Server) openMarker(clusterID string, nodeID uint32, groupCount int) rec
 	return marker
 }
 
-// openSecondMarker implements node.Config.OpenSecondMarker. The name of the file depends on RuntimeDirectory, so that a
-// clone of the node with its own runtime directory shares neither marker.
+// openSecondMarker implements node.Config.OpenSecondMarker.
 func (s *Server) openSecondMarker(clusterID string, nodeID uint32, groupCount int) recovery.Marker {
 	first, second := s.config.RuntimeDirectory, s.config.SecondRuntimeDirectory
 	if first == "" || second == "" || isWithin(first, second) {
 		return nil
 	}
 	var file *markerFile
-	first, err := filepath.Abs(first)
+	name, err := s.formatSharedMarkerName(recovery.MarkerFormatVersion, clusterID, nodeID)
 	if err == nil {
-		name := fmt.Sprintf("%s-%08x", formatMarkerName(recovery.MarkerFormatVersion, clusterID, nodeID), crc32.ChecksumIEEE([]byte(first)))
 		file, err = openMarkerFile(getMarkerDirectory(second), name, groupCount*markerSlotSize)
 	}
 	if err != nil {
@@ -64,12 +62,22 @@ func (s *Server) openSecondMarker(clusterID string, nodeID uint32, groupCount in
 	return file.getSlots()
 }
 
+// formatSharedMarkerName names a marker outside RuntimeDirectory. The name depends on that directory, so that a
+// clone of the node with its own runtime directory shares no marker.
+func (s *Server) formatSharedMarkerName(version int, clusterID string, nodeID uint32) (string, error) {
+	directory, err := filepath.Abs(s.config.RuntimeDirectory)
+	return fmt.Sprintf("%s-%08x", formatMarkerName(version, clusterID, nodeID), crc32.ChecksumIEEE([]byte(directory))), err
+}
+
 // listMarkerPaths returns the paths of the open markers.
 func (s *Server) listMarkerPaths() (paths []string) {
 	for _, marker := range []*markerFile{s.marker.Load(), s.secondMarker.Load()} {
 		if marker != nil {
 			paths = append(paths, marker.file.Name())
 		}
+	}
+	if marker := s.persistentMarker.Load(); marker != nil {
+		paths = append(paths, marker.file.Name())
 	}
 	return paths
 }
@@ -121,9 +129,16 @@ func makePrivateDirectory(path string) error {
 	return nil
 }
 
-func mapFile(file *os.File, size int) ([]byte, error) {
+func lockFile(file *os.File) error {
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, fmt.Errorf("in use by another server: %w", err)
+		return fmt.Errorf("in use by another server: %w", err)
+	}
+	return nil
+}
+
+func mapFile(file *os.File, size int) ([]byte, error) {
+	if err := lockFile(file); err != nil {
+		return nil, err
 	}
 	info, err := file.Stat()
 	if err != nil {

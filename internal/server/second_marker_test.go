@@ -18,7 +18,7 @@ func restoreStaleVolume(t *testing.T) Config {
 	volume, snapshot := t.TempDir(), t.TempDir()
 	config := newConfig(t)
 	config.DataDirectory, config.RuntimeDirectory = filepath.Join(volume, "data"), filepath.Join(volume, "run")
-	config.SecondRuntimeDirectory = t.TempDir()
+	config.SecondRuntimeDirectory, config.PersistentMarkerDirectory = t.TempDir(), t.TempDir()
 	server := startServer(t, config)
 	initCluster(t, server, 1)
 	require.NoError(t, server.Close())
@@ -38,7 +38,7 @@ func TestSingleNodeRefusesStaleCopyThatIncludesItsRuntimeDirectory(t *testing.T)
 		_, err = Start(config)
 		require.ErrorIs(t, err, multiraft.ErrLostEntries)
 	}
-	for _, directory := range []string{config.RuntimeDirectory, config.SecondRuntimeDirectory} {
+	for _, directory := range []string{config.RuntimeDirectory, config.SecondRuntimeDirectory, config.PersistentMarkerDirectory} {
 		markers, globErr := filepath.Glob(filepath.Join(directory, "*", "marker-*"))
 		require.NoError(t, globErr)
 		require.Len(t, markers, 1)
@@ -54,10 +54,21 @@ func TestCloneWithItsOwnRuntimeDirectorySharesNoMarker(t *testing.T) {
 	restartNode(t, config)
 }
 
-// See journal/bug-stale-single-node-after-reboot.md.
 func TestSingleNodeRefusesStaleCopyAfterAReboot(t *testing.T) {
 	config := restoreStaleVolume(t)
 	require.NoError(t, os.RemoveAll(config.SecondRuntimeDirectory))
+	for range 2 { // A refusal keeps the marker.
+		_, err := Start(config)
+		require.ErrorIs(t, err, multiraft.ErrLostEntries)
+		require.ErrorContains(t, err, config.PersistentMarkerDirectory)
+	}
+}
+
+// See journal/bug-stale-single-node-after-reboot.md.
+func TestSingleNodeRefusesStaleCopyWithoutAnyMarker(t *testing.T) {
+	config := restoreStaleVolume(t)
+	require.NoError(t, os.RemoveAll(config.SecondRuntimeDirectory))
+	require.NoError(t, os.RemoveAll(config.PersistentMarkerDirectory))
 	var violation error
 	if server, err := Start(config); err == nil {
 		violation = errors.New("the node has started on a stale copy")

@@ -39,6 +39,7 @@ type Server struct {
 	node      *node.Node
 
 	marker, secondMarker atomic.Pointer[markerFile]
+	persistentMarker     atomic.Pointer[persistentMarker]
 
 	stopContinuityMonitor func() error
 
@@ -158,6 +159,7 @@ func (s *Server) startNode() error {
 		Continuity:          monitor,
 		OpenMarker:          s.openMarker,
 		OpenSecondMarker:    s.openSecondMarker,
+		VerifyOnlyCopy:      s.verifyPersistentMarker,
 		MarkOnlyCopy:        s.markOnlyCopy,
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,
 		CheckCertificate:    checkCertificate,
@@ -234,5 +236,5 @@ func (s *Server) stopNode() error {
 	if isClosed(s.halted) {
 		return err // A failed log or engine cannot be closed.
 	}
-	return errors.Join(err, s.store.close(), s.marker.Swap(nil).close(), s.secondMarker.Swap(nil).close())
+	return errors.Join(err, s.store.close(), s.marker.Swap(nil).close(), s.secondMarker.Swap(nil).close(), s.persistentMarker.Swap(nil).close())
 }
