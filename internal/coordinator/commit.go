@@ -310,7 +310,7 @@ func (m *commit) conclude(decided decision, abortCause error) {
 	}
 	if isCommitted {
 		if m.done != nil { // A one-phase commit has not passed completePrewrites.
-			m.txn.forgetWrittenReservations()
+			m.txn.releaseWrittenReservations()
 		}
 		m.prepared.CommitTS = decided.outcome.CommitTS
 		m.stop(stateCommitted, nil)

@@ -65,6 +65,14 @@ func (t *Txn) forgetWrittenReservations() {
 	t.updateReleases()
 }
 
+// releaseWrittenReservations follows a one-phase commit, which has ended those reservations unless its leader is of cluster
+// version 4. So nothing waits for the release.
+func (t *Txn) releaseWrittenReservations() {
+	written := slices.DeleteFunc(slices.Clone(t.reservedKeys), func(key []byte) bool { return t.keys.get(key).mutation == nil })
+	t.buildReleases(written, t.coordinator.router.Send)
+	t.forgetWrittenReservations()
+}
+
 func (t *Txn) releaseReservations() {
 	t.sendReleases(t.reservedKeys)
 	t.reservedKeys = nil
@@ -90,8 +98,19 @@ func (t *Txn) releaseSomeReservations(isReleased map[string]bool) {
 	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return isReleased[string(key)] })
 }
 
-// sendReleases sends one request per run of keys on a shard. A page is such a run.
 func (t *Txn) sendReleases(keys [][]byte) {
+	t.buildReleases(keys, func(request *wire.Request) {
+		t.releases.pendingCount++
+		t.releases.isIncomplete.Store(true)
+		t.coordinator.router.Call(request, rpc.ReservationTimeout, func(*wire.Response) {
+			t.releases.pendingCount--
+			t.updateReleases()
+		})
+	})
+}
+
+// buildReleases passes send one request per run of keys on a shard. A page is such a run.
+func (t *Txn) buildReleases(keys [][]byte, send func(*wire.Request)) {
 	c := t.coordinator
 	for len(keys) > 0 {
 		shard, count := c.locateKey(keys[0]), 1
@@ -99,12 +118,7 @@ func (t *Txn) sendReleases(keys [][]byte) {
 			count++
 		}
 		body := &wire.ReleaseReservationsRequest{StartTs: t.getReservationOwner(), Keys: keys[:count]}
-		t.releases.pendingCount++
-		t.releases.isIncomplete.Store(true)
-		c.router.Call(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}}, rpc.ReservationTimeout, func(*wire.Response) {
-			t.releases.pendingCount--
-			t.updateReleases()
-		})
+		send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}})
 		keys = keys[count:]
 	}
 }

@@ -104,6 +104,11 @@ func (l *leader) completePrewrite(r request, events *commandEvents) {
 		for _, mutation := range prewrite.Mutations {
 			delete(l.reservations.owners, keyspace.AliasKey(mutation.Key)) // The lock replaces the reservation.
 		}
+	} else if prewrite.OnePhase && events.Record.State == wire.TxnState_COMMITTED && len(l.reservations.owners) > 0 {
+		for _, mutation := range prewrite.Mutations { // Any owner has read an earlier version, and so cannot take the entry.
+			key := keyspace.AliasKey(mutation.Key)
+			l.releaseReservation(key, l.reservations.owners[key])
+		}
 	}
 	response := l.buildRecordResponse(txnstate.ID{StartTS: prewrite.StartTs, Primary: prewrite.Primary}, events.Record, nil)
 	status := response.GetStatus()
