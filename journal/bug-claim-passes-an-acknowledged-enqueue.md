@@ -1,6 +1,6 @@
 # A claim could pass an older job whose enqueue was acknowledged
 
-**Found by** a developer (a model), as the limit of [the rule for empty pages](empty-scans.md). It was shown on one shard's leader, not on processes.
+**Found by** a developer (a model), as the limit of [the rule for empty pages](empty-scans.md). An independent tester (a model) of the clients showed it on processes without a fault, in 48 of 1,500 claims.
 
 **How it showed.** The `Finalize` of an insert is late or lost, as when its producer exits. A `SkipLocked` scan then returned a later entry, although both commits had preceded its snapshot.
 So `Claim` took two jobs of a partition in the wrong order. It did not report `ErrEmpty`, and lost no job.

@@ -24,15 +24,23 @@ func (l *leader) mayBeDecidedElsewhere(txn *preparedTxn, scan scanQuery) bool {
 	return txn.Release() == nil && !isConcurrent && !l.state.HoldsKey(txn.Prewrite.Primary)
 }
 
+// isUnappliedAdd reports whether held is an add that the snapshot of scan includes. Unlike a put, it has no value before it is applied.
+func isUnappliedAdd(held *lock, scan scanQuery) bool {
+	return held.Mutation.Operation == wire.Operation_ADD && held.Txn.Release() != nil && held.Txn.MayCommitBy(scan.ts)
+}
+
 // waitForOutcomes follows a skip-locked scan from which locks may have hidden an entry. If isHandled, it has parked or answered r.
 // hasUnresolvedLock is that of wire.ScanResponse.
 func (l *leader) waitForOutcomes(r request, scan scanQuery, locks iter.Seq[*lock]) (isHandled, hasUnresolvedLock bool) {
 	var youngest *lock // It is usually the last to be decided, so the scan does not start again for each lock.
 	for held := range locks {
-		switch txn := held.Txn; {
-		case !l.mayBeDecidedElsewhere(txn, scan):
+		switch txn, isUnapplied := held.Txn, isUnappliedAdd(held, scan); {
+		case !isUnapplied && !l.mayBeDecidedElsewhere(txn, scan):
 		case scan.Ts == 0: // Without a fixed timestamp, a waiting scan could starve.
 			r.Reply(new(wire.Response))
+			return true, false
+		case isUnapplied:
+			l.waitForLock(r, held)
 			return true, false
 		case l.isPrimaryUnavailable(txn):
 			return false, true
@@ -50,12 +58,12 @@ func (l *leader) waitForOutcomes(r request, scan scanQuery, locks iter.Seq[*lock
 	return youngest != nil, false
 }
 
-// iterateInsertLocks yields the locks of the puts in passed, except those on storedKeys. A worker may take an entry by a put, and
-// other workers must not wait for it.
+// iterateInsertLocks yields the locks of the puts and adds in passed, except the undecided ones on storedKeys. A worker may take an entry by
+// such a write, and other workers must not wait for it.
 func (l *leader) iterateInsertLocks(passed *wire.KeyRange, storedKeys map[string]bool) iter.Seq[*lock] {
 	return func(yield func(*lock) bool) {
 		for held := range l.locks.IterateRange(passed.GetStart(), passed.GetEnd()) {
-			if held.Mutation.Operation == wire.Operation_PUT && !storedKeys[string(held.Mutation.Key)] && !yield(held) {
+			if held.Mutation.Operation != wire.Operation_DELETE && (held.Txn.Release() != nil || !storedKeys[string(held.Mutation.Key)]) && !yield(held) {
 				return
 			}
 		}

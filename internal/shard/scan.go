@@ -100,7 +100,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 
 // collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
 // part of the range from the rest. The page is invalid if there is an abortingLock: see findAbortingLock.
-// takenKeys holds the stored keys that a skip-locked scan has passed and that are locked for a put.
+// takenKeys holds the stored keys that a skip-locked scan has passed and that are locked for a put or an add.
 func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, takenKeys map[string]bool, pause mvcc.Pause, abortingLock *lock) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
@@ -110,7 +110,7 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, taken
 	size := 0
 	pause = l.store.Scan(options, func(key, value []byte) bool {
 		if scan.SkipLocked && l.isTaken(key, scan.ts, scan.owner) {
-			if held := l.locks.GetLocks(key); held != nil && held.Mutation.Operation == wire.Operation_PUT {
+			if held := l.locks.GetLocks(key); held != nil && held.Mutation.Operation != wire.Operation_DELETE {
 				if takenKeys == nil {
 					takenKeys = map[string]bool{}
 				}

@@ -15,7 +15,7 @@ import (
 func (h *harness) storeEntry(key string, startTS keyspace.Timestamp) {
 	prewrite := &wire.PrewriteRequest{
 		StartTs: startTS, Primary: []byte(remoteTag), Participants: []uint32{1, 2}, TtlMs: 60_000,
-		Mutations: []*wire.Mutation{{Operation: wire.Operation_PUT, Key: []byte(key)}},
+		Mutations: []*wire.Mutation{{Operation: wire.Operation_PUT, Key: []byte(key), Value: make([]byte, 8)}},
 	}
 	h.leader.HandleCall(rpc.Call{Request: &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}})
 	h.replicate()
