@@ -356,7 +356,7 @@ type RaftMessage struct {
 	NodeFences []*NodeFence   `protobuf:"bytes,25,rep,name=node_fences,json=nodeFences,proto3" json:"node_fences,omitempty"`
 	Chunk      *SnapshotChunk `protobuf:"bytes,16,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Ack        *SnapshotAck   `protobuf:"bytes,17,opt,name=ack,proto3" json:"ack,omitempty"`
-	// The sender is behind in applying committed entries, and should not be given the leadership.
+	// The sender is behind in applying committed entries or has slow syncs, and should not be given the leadership.
 	HasApplyBacklog bool `protobuf:"varint,18,opt,name=has_apply_backlog,json=hasApplyBacklog,proto3" json:"has_apply_backlog,omitempty"`
 	// A random number that the reply repeats, which shows that the reply is not a delayed one. A
 	// RAFT_REJOIN repeats that of a RAFT_HEARTBEAT, and a RAFT_REJOIN_RESPONSE the run_id of its request.
