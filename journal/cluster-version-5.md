@@ -9,7 +9,7 @@ c4ec086 promises upgrades without an outage, and a rollback until the finalizati
 All stored changes belong to one version. `internal/wire/testdata/stored_schema.txt` lists them. At version 4, a new binary stores none, so those fixes wait for `upgrade finalize`.
 
 Fields that are only sent, and that c4ec086 ignores, are not gated: the evidence of a leader's rollback, the hints of the wait queue, and some details of reports and tokens. Gating them
-would have delayed fixes for lost data until the finalization. The two new requests of `recover` are refused by an old metadata leader, and the command then fails.
+would have delayed fixes for lost data until the finalization. An old leader does refuse new fields of requests that it may log, so `recover` [omits them or refuses to start](bug-recover-fails-on-the-previous-release.md).
 
 ## Test
 

@@ -105,7 +105,8 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards, UnconfirmedNodes: loss.UnconfirmedNodes}))
 	}
 	switch {
-	case errors.Is(err, generation.ErrInvalidLostNodes), errors.Is(err, generation.ErrInvalidCurrentNodes), errors.Is(err, generation.ErrDiskFull), loss != nil && !loss.AreClosed:
+	case errors.Is(err, generation.ErrInvalidLostNodes), errors.Is(err, generation.ErrInvalidCurrentNodes), errors.Is(err, generation.ErrDiskFull),
+		errors.Is(err, generation.ErrOutdatedNode), loss != nil && !loss.AreClosed:
 		return usageError{err}
 	case errors.Is(err, generation.ErrNodeUnavailable):
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)

@@ -16,6 +16,8 @@ var (
 	ErrInvalidCurrentNodes = errors.New("invalid --confirm-current")
 	// ErrDiskFull reports that the recovery could not finish on a survivor's disk. The run has changed nothing.
 	ErrDiskFull = errors.New("a surviving disk is too full")
+	// ErrOutdatedNode reports that a survivor's release may be unable to finish the recovery. The run has changed nothing.
+	ErrOutdatedNode = errors.New("a surviving node needs an upgrade")
 	// ErrNodeUnavailable reports that a node which is not lost has not answered.
 	ErrNodeUnavailable = errors.New("every node that is not lost must answer")
 )

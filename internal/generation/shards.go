@@ -28,6 +28,7 @@ func (r *Run) seal() {
 		r.settlement = settlement.New(settlement.Config{
 			Loop: r.config.Loop, Caller: r.config.Router, ShardCount: len(r.newestMap.Groups) - 1, Generation: r.promise.Generation, OracleFloor: r.newestMap.OracleFloor,
 			AbsentShards: r.damagedShards, LossyShards: r.result.LossyShards, CommittedFloors: r.plan.CommittedFloors,
+			ClusterVersion: clusterversion.GetActive(r.newestMap),
 		})
 		r.settlement.Seal(r.continueAfter("seal", r.audit))
 	})

@@ -1,9 +1,11 @@
 package generation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -23,7 +25,21 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
 		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
 	}
-	return plan, r.checkDiskSpace(plan)
+	return plan, cmp.Or(r.checkDiskSpace(plan), r.checkReleases())
+}
+
+// checkReleases refuses a run that may have to record closed shards in the metadata group, which a leader of cluster version 4 cannot do.
+// That happens only for a damaged shard, or if the audit refutes a confirmation and the loss is not accepted.
+func (r *Run) checkReleases() error {
+	if len(r.damagedShards) == 0 && (len(r.confirmedNodeIDs) == 0 || r.config.AcceptsDataLoss) {
+		return nil
+	}
+	for _, node := range r.listInitializedSurvivors() {
+		if r.inspections[node.Id].Report.GetVersion().GetLatest() < clusterversion.Version5 {
+			return fmt.Errorf("%w: node %d at %s runs an earlier release, so nothing was changed; restart it with this one, and repeat the command", ErrOutdatedNode, node.Id, node.Address)
+		}
+	}
+	return nil
 }
 
 // planWithConfirmation takes the untrusted replicas on the nodes confirmedIDs for current.

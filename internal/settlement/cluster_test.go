@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -83,7 +84,7 @@ func (c *cluster) beginGeneration(lostCounts map[keyspace.GroupID]int) *Settleme
 	}
 	return New(Config{
 		Loop: c.loop, Caller: c, ShardCount: len(c.replicas), Generation: c.generation, OracleFloor: floor,
-		AbsentShards: c.absentShards, LossyShards: c.lossyShards, CommittedFloors: committedFloors,
+		AbsentShards: c.absentShards, LossyShards: c.lossyShards, CommittedFloors: committedFloors, ClusterVersion: clusterversion.Latest,
 	})
 }
 

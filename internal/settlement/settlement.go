@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
@@ -37,6 +38,8 @@ type Config struct {
 	// CommittedFloors is indexed by shard - 1. Each is a record floor from a committed prefix of the shard's log, so a transaction
 	// that starts below it has the same outcome in every continuation: in lost entries, and in those that only the recovery has committed.
 	CommittedFloors []keyspace.Timestamp
+	// ClusterVersion selects the fields of the requests, because a leader refuses those that it does not know.
+	ClusterVersion clusterversion.Version
 }
 
 // Settlement is one run. The caller invokes Seal, Audit and Settle in that order, each after the success of the
@@ -183,7 +186,10 @@ func (s *Settlement) reopenShards(closed []keyspace.GroupID, done func()) {
 		}
 		reopen := &wire.ReopenRequest{MinStartTs: s.config.OracleFloor}
 		if s.isLossy(shard) {
-			reopen.LostOutcomeStartTs, reopen.LostOutcomeHorizon = s.getCommittedFloor(shard), s.config.OracleFloor
+			reopen.LostOutcomeHorizon = s.config.OracleFloor
+			if s.config.ClusterVersion >= clusterversion.Version5 {
+				reopen.LostOutcomeStartTs = s.getCommittedFloor(shard)
+			}
 		}
 		return &wire.SettlementRequest{Step: &wire.SettlementRequest_Reopen{Reopen: reopen}}
 	}, nil, done)
