@@ -99,9 +99,13 @@ function uncountAttempt(job) {
   return encodeJob(uncounted).length <= maxValueSize ? uncounted : { ...job, maxAttempts: job.maxAttempts && job.maxAttempts + 1 };
 }
 
-/** Throws error unless a new transaction may succeed: after a full disk, or an outcome that has expired. */
+/** Returns whether a new transaction may succeed: after a full disk, or an outcome that has expired or is lost. */
+function isTemporary(error) {
+  return error.isDiskFull || error.code === "out_of_range";
+}
+
 async function pauseOrThrow(error) {
-  if (!error.isDiskFull && error.code !== "out_of_range") throw error;
+  if (!isTemporary(error)) throw error;
   await sleep(repeatDelayMs);
 }
 
@@ -452,10 +456,10 @@ export class Queue {
       return true;
     } catch (error) {
       if (error instanceof OutcomeUnknownError) throw new LeaseLostError(`the lease has expired while ${error.message}`, { cause: error });
-      if (error.code !== "failed_precondition" && !error.isDiskFull) throw error; // A full disk can hide a failed condition.
+      if (error.code !== "failed_precondition" && !isTemporary(error)) throw error; // The latter can hide a failed condition.
       const job = await this.#readLeasedJob(lease, checkRerun);
       const isUnchanged = job && encodeJob(job).equals(encodeJob(lease.job));
-      if (isUnchanged && error.isDiskFull) await sleep(repeatDelayMs);
+      if (isUnchanged && isTemporary(error)) await sleep(repeatDelayMs);
       else if (!job || isUnchanged) throw new LeaseLostError(error.message, { cause: error });
       lease.job = job;
       return false;

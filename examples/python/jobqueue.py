@@ -129,9 +129,13 @@ def build_delete(key, **condition):
     return {"keyBytes": encode_base64(key), "delete": True, **condition}
 
 
+def is_temporary(error):
+    """Returns whether a new transaction may succeed: after a full disk, or an outcome that has expired or is lost."""
+    return error.is_disk_full or error.code == "out_of_range"
+
+
 def pause_or_raise(error):
-    """Raises error unless a new transaction may succeed: after a full disk, or an outcome that has expired."""
-    if not error.is_disk_full and error.code != "out_of_range":
+    if not is_temporary(error):
         raise error
     time.sleep(REPEAT_DELAY_SECONDS)
 
@@ -456,10 +460,10 @@ class Queue:
         except OutcomeUnknownError as error:
             raise LeaseLostError(f"the lease has expired while {error}") from error
         except GatewayError as error:
-            if error.code != "failed_precondition" and not error.is_disk_full:  # A full disk can hide a failed condition.
+            if error.code != "failed_precondition" and not is_temporary(error):  # The latter can hide a failed condition.
                 raise
             job = self._read_leased_job(lease, check_rerun)
-            if job and job == lease.job and error.is_disk_full:
+            if job and job == lease.job and is_temporary(error):
                 time.sleep(REPEAT_DELAY_SECONDS)
             elif not job or job == lease.job:
                 raise LeaseLostError(str(error)) from error
