@@ -47,13 +47,15 @@ type connection struct {
 	isIdentified atomic.Bool
 	lookupEnded  chan struct{} // A Pool closes it once it has resolved the peer's name.
 
-	peerID           string // The peer's cluster ID at the time of the handshake.
-	activity         activity
-	pacer            pacer
-	receiveBudget    *bufferbudget.Budget      // Nil on a Pool that receives only what it has asked for.
-	reassembly       reassembly                // It belongs to the reader.
-	handlerBudget    *bufferbudget.Budget      // Nil unless a client has connected to a Server with RunAfterFrame.
-	frameReservation *bufferbudget.Reservation // The latest frame's part of handlerBudget, or nil. It belongs to the reader.
+	peerID                string // The peer's cluster ID at the time of the handshake.
+	activity              activity
+	pacer                 pacer
+	receiveBudget         *bufferbudget.Budget      // Nil on a Pool that receives only what it has asked for.
+	reassembly            reassembly                // It belongs to the reader.
+	handlerBudget         *bufferbudget.Budget      // Nil unless a client has connected to a Server with RunAfterFrame.
+	frameReservation      *bufferbudget.Reservation // The latest frame's part of handlerBudget, or nil. It belongs to the reader.
+	smallFrameBudget      *bufferbudget.Budget      // Nil if handlerBudget is.
+	smallFrameReservation *bufferbudget.Reservation // Like frameReservation, until that is granted.
 
 	// The remaining fields belong to the holder of the write token, which is run at the start.
 	socket       net.Conn

@@ -109,9 +109,7 @@ func (c *connection) readBody(reader io.Reader, length uint32) ([]byte, error) {
 	case size > targetFrameSize:
 		return c.readPart(reader, int(size), int(size))
 	}
-	body := make([]byte, size)
-	_, err := io.ReadFull(reader, body)
-	return body, err
+	return c.readSmallFrame(reader, int(size))
 }
 
 // NewFrameDecoder returns a function that decodes the next frame of one direction of a connection, for a proxy
@@ -133,6 +131,7 @@ func (c *connection) readFrame(reader io.Reader) (*wire.Frame, error) {
 	if err == nil {
 		err = c.waitForHandler(len(buffer))
 	}
+	c.releaseSmallFrame()
 	if c.reassembly.listIncomplete() == [sizeClassCount]bool{} {
 		c.reassembly.reset()
 	}

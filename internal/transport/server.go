@@ -54,9 +54,10 @@ type Server struct {
 	abortAll   context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	receiveBudget *bufferbudget.Budget
-	handlerBudget *bufferbudget.Budget
-	sendShare     atomic.Int64 // The unsent bytes at which a connection is full.
+	receiveBudget    *bufferbudget.Budget
+	handlerBudget    *bufferbudget.Budget
+	smallFrameBudget *bufferbudget.Budget
+	sendShare        atomic.Int64 // The unsent bytes at which a connection is full.
 	// clientUnsentSize is the sum of the unsent bytes of the connections from clients.
 	clientUnsentSize atomic.Int64
 
@@ -75,8 +76,9 @@ func NewServer(config ServerConfig) *Server {
 	ctx, abortAll := context.WithCancelCause(context.Background())
 	s := &Server{
 		config: config, ctx: ctx, abortAll: abortAll, connections: map[*acceptedConnection]struct{}{},
-		receiveBudget: bufferbudget.New(max(config.BufferLimit, minReceiveBudget)),
-		handlerBudget: bufferbudget.NewScaled(config.BufferLimit / handlerBudgetDivisor),
+		receiveBudget:    bufferbudget.New(max(config.BufferLimit, minReceiveBudget)),
+		handlerBudget:    bufferbudget.NewScaled(config.BufferLimit / handlerBudgetDivisor),
+		smallFrameBudget: bufferbudget.NewOrdered(config.BufferLimit / handlerBudgetDivisor),
 	}
 	if config.Pool != nil {
 		config.Pool.server.Store(s)
@@ -167,7 +169,7 @@ func (s *Server) startConnection(accepted *acceptedConnection, socket net.Conn) 
 	if accepted.isClient {
 		accepted.queue.totalUnsentSize = &s.clientUnsentSize
 		if s.config.RunAfterFrame != nil {
-			accepted.handlerBudget = s.handlerBudget
+			accepted.handlerBudget, accepted.smallFrameBudget = s.handlerBudget, s.smallFrameBudget
 		}
 	}
 	s.goroutines.Go(func() {
