@@ -79,7 +79,12 @@ func (w *worker) runInterruptedCommit(ctx context.Context, p program) {
 	invoked = getElapsedTime()
 	switch w.random.IntN(4) {
 	case 0:
-		r.repeatCommit(txn)
+		if len(r.Mismatches) == 0 {
+			r.repeatCommit(txn)
+		} else if repeatedErr := txn.Commit(ctx); repeatedErr == nil || repeatedErr.Error() != err.Error() {
+			// A repeated Commit returns the recorded failure, and does not evaluate the conditions again.
+			r.addError("repeated Commit", fmt.Errorf("error is %q, expected %q", fmt.Sprint(repeatedErr), err.Error()))
+		}
 	case 1:
 		if err := txn.Rollback(ctx); err == nil {
 			r.setCannotCommit("Rollback succeeded")
