@@ -22,6 +22,17 @@ const (
 // chooseSpans returns the RetryState.Spans that follow a conflict on conflictKey. A range stops all of its writers, so only a
 // transaction that has failed despite its keys gets one.
 func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
+	// The next SkipLocked scan may return other entries. Workers that take this attempt's would wait for their keys.
+	// From minCoverAttempt that is accepted, because the keys with conflicts alone may never fit into the spans.
+	return t.buildSpans(conflictKey, !t.queueScans.hasScan() || t.options.Retry.Attempt >= minCoverAttempt)
+}
+
+// chooseReportedSpans is chooseSpans for a retry without a RetryState, which cannot accumulate the keys of its conflicts.
+func (t *Txn) chooseReportedSpans(conflictKey []byte) []*wire.Span {
+	return t.buildSpans(conflictKey, true)
+}
+
+func (t *Txn) buildSpans(conflictKey []byte, includesUncontended bool) []*wire.Span {
 	hasHeldSpans := t.queue.priority != 0
 	spans := []*wire.Span{newKeySpan(conflictKey, t.keys.get(conflictKey))}
 	// Transactions that write in a range that they have scanned conflict on another key each time, so they meet at its start.
@@ -40,9 +51,7 @@ func (t *Txn) chooseSpans(conflictKey []byte) []*wire.Span {
 		case key == string(conflictKey), use.isReserved, use.mutation == nil && (!use.isRead || !needsReads):
 		case use.isQueued || use.isChanged:
 			spans = append(spans, newKeySpan(aliasBytes(key), use))
-		// The next SkipLocked scan may return other entries. Workers that take this attempt's would wait for their keys.
-		// From minCoverAttempt that is accepted, because the keys with conflicts alone may never fit into the spans.
-		case !t.queueScans.hasScan() || t.options.Retry.Attempt >= minCoverAttempt || t.options.Retry.hasKey(aliasBytes(key)):
+		case includesUncontended || t.options.Retry.hasKey(aliasBytes(key)):
 			uncontended = append(uncontended, newKeySpan(aliasBytes(key), use))
 		}
 	}

@@ -43,7 +43,7 @@ func (t *Txn) listReportedKeys(conflictKey []byte) (keys [][]byte) {
 	if !t.options.isUnlinked() {
 		return nil
 	}
-	for _, span := range t.chooseSpans(conflictKey) {
+	for _, span := range t.chooseReportedSpans(conflictKey) {
 		if span.Mode != wire.SpanMode_SPAN_MODE_ADD {
 			keys = append(keys, span.Key)
 		}
@@ -84,7 +84,7 @@ func (t *Txn) reportConflict(err error) {
 			report.readShards = append(report.readShards, t.coordinator.locateKey(key))
 		}
 	}
-	report.spans = t.chooseSpans(conflictKey)
+	report.spans = t.chooseReportedSpans(conflictKey)
 	if !t.options.SnapshotIsolation {
 		ranges := t.listInferredRanges(conflictKey)
 		report.spans, report.writesInRanges = appendRangeSpans(report.spans, ranges), slices.ContainsFunc(ranges, t.writesIn)
