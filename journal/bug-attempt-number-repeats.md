@@ -12,3 +12,10 @@ B could wait for A's worker, which may have crashed. C could show 3, with `MaxAt
 **Test.** `TestDeliveriesHaveDistinctAttemptNumbers` is an expected failure.
 
 **An independent reading** by a tester (a model) agrees that `Attempt` cannot always equal the deliveries. Distinct values are possible, at the price that this entry rejects.
+
+**Failed attempt.** I let a release that finds a later counted claim raise `MaxAttempts` and keep `Attempt`, unless the job has finished. C would then show 3.
+Three cases of `TestLateRelease` failed, as did the setup of the test above: the stored `Attempt` was 2 after one delivery. It stays too high for the rest of the job's life, and `MaxAttempts` is no longer the enqueued value.
+That breaks the promise that an unreturned claim is no attempt, and makes every later value wrong instead of one. I dropped it.
+
+A second variant keeps the record exact, and raises only the value that a claim returns (reasoned). A claim and `GetJob` would then disagree, and the second delivery would still show 3.
+So `Attempt` can end up equal to the deliveries, or be distinct, but not both.
