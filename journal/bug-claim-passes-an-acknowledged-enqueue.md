@@ -13,3 +13,4 @@ So `Claim` took two jobs of a partition in the wrong order. It did not report `E
 
 **Cost.** A scan beside such an insert waits for its commit, or for about 35 ms and a query, and an early one is repeated. At the start of an outage of the insert's primary, it waits 0.5 s.
 The leader keeps its locks in key order from the first `SkipLocked` scan on.
+In three alternating runs of 4 s on 4 busy CPUs, `bench jobqueue` had 13,900, 18,100 and 16,300 txn/s before, and 14,300, 17,100 and 12,700 after. That is too noisy to show or exclude a cost.

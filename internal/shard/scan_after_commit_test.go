@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +25,18 @@ func TestOnePhaseCommitEndsTheReservationOfItsEntry(t *testing.T) {
 	h.startSkipLockedScan(20).requireEntry(t, entryKey)
 }
 
+// commitAddWithoutApplying leaves entryKey locked by a committed add.
+func (h *harness) commitAddWithoutApplying() {
+	prewrite := &wire.PrewriteRequest{
+		StartTs: 10, Primary: []byte(remoteTag), Participants: []uint32{1, 2}, TtlMs: 60_000,
+		Mutations: []*wire.Mutation{{Operation: wire.Operation_ADD, Key: []byte(entryKey), Value: []byte{0: 1, 7: 0}}},
+	}
+	h.leader.HandleCall(rpc.Call{Request: &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}})
+	h.replicate()
+	h.finalizeEntry(10, 11)
+	require.NotNil(h.t, h.leader.locks.GetTxn(10), "the Finalize is not applied yet")
+}
+
 func TestSkipLockedScanFindsTheEntryOfAnAcknowledgedAdd(t *testing.T) {
 	for name, storedKeys := range map[string][]string{
 		"new key": nil, "stored key": {entryKey}, "before another entry": {localTag + "z"}, "stored before another entry": {entryKey, localTag + "z"},
@@ -33,15 +46,17 @@ func TestSkipLockedScanFindsTheEntryOfAnAcknowledgedAdd(t *testing.T) {
 			for index, key := range storedKeys {
 				h.storeEntry(key, uint64(2+2*index))
 			}
-			prewrite := &wire.PrewriteRequest{
-				StartTs: 10, Primary: []byte(remoteTag), Participants: []uint32{1, 2}, TtlMs: 60_000,
-				Mutations: []*wire.Mutation{{Operation: wire.Operation_ADD, Key: []byte(entryKey), Value: []byte{0: 1, 7: 0}}},
-			}
-			h.leader.HandleCall(rpc.Call{Request: &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}})
-			h.replicate()
-			h.finalizeEntry(10, 11)
-			require.NotNil(t, h.leader.locks.GetTxn(10), "the Finalize is not applied yet")
+			h.commitAddWithoutApplying()
 			h.startSkipLockedScan(20).requireEntry(t, entryKey)
 		})
 	}
+}
+
+func TestEntryWatchIsNotConfirmedAfterAnAcknowledgedAdd(t *testing.T) {
+	c := &confirmingClient{harness: newHarness(t)}
+	c.commitAddWithoutApplying()
+	c.addAndConfirm(&wire.Watch{Id: 1, Kind: wire.WatchKind_WATCH_ENTRY}, "entry")
+	c.advanceTime(time.Second)
+	require.Equal(t, []uint64{1}, c.firedIDs)
+	require.Empty(t, c.confirmedIDs)
 }
