@@ -108,7 +108,8 @@ func pinSnapshot(ctx context.Context, cluster *client.Client, timeout time.Durat
 	return txn, err
 }
 
-// retryTransient repeats operation while a shard is unavailable or overloaded, until timeout.
+// retryTransient repeats operation while a shard is unavailable or overloaded, until timeout. A full disk counts too, because
+// the log of a restore takes space until its checkpoints have ended.
 func retryTransient(ctx context.Context, timeout time.Duration, operation func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -118,7 +119,7 @@ func retryTransient(ctx context.Context, timeout time.Duration, operation func(c
 		if err == nil {
 			return nil
 		}
-		if !errors.Is(err, coordinator.ErrUnavailable) && !errors.Is(err, coordinator.ErrOverloaded) {
+		if !errors.Is(err, coordinator.ErrUnavailable) && !errors.Is(err, coordinator.ErrOverloaded) && !errors.Is(err, coordinator.ErrDiskFull) {
 			return errors.Join(err, transientErr)
 		}
 		transientErr = err

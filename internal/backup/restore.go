@@ -174,14 +174,16 @@ func (r *restoreRun) loadBatch(ctx context.Context, shard *wire.FenceResponse, b
 
 // runWrite commits the writes of body, unless another run has taken over.
 func (r *restoreRun) runWrite(ctx context.Context, body func(*client.Txn) error) error {
-	err := r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
-		if err := r.checkCurrent(ctx, txn); err != nil {
-			return err
+	return retryTransient(ctx, r.options.Timeout, func(ctx context.Context) error {
+		err := r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
+			if err := r.checkCurrent(ctx, txn); err != nil {
+				return err
+			}
+			return body(txn)
+		})
+		if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
+			return unknown.Cause // A rerun repeats the writes, whatever their outcome.
 		}
-		return body(txn)
+		return err
 	})
-	if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
-		return unknown.Cause // A rerun repeats the writes, whatever their outcome.
-	}
-	return err
 }
