@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func newPin(isRelease bool) *wire.Request {
@@ -51,15 +49,19 @@ func TestPinRenewalGoesToAllReplicasWhileTheLeaderIsSuspected(t *testing.T) {
 	require.Equal(t, []string{"a"}, c.sendAndListDestinations(newPin(true)))
 }
 
-func TestForwardedPinRenewalIsSentWhileNoLeaderIsKnown(t *testing.T) {
-	renewal, err := newPin(false).MarshalVT()
+func newEnvelope(t *testing.T, request *wire.Request, isHeartbeat bool) *wire.Request {
+	encoded, err := request.MarshalVT()
 	require.NoError(t, err)
-	envelope := &wire.Request{Group: 1, Body: &wire.Request_Forward{Forward: &wire.ForwardRequest{Request: renewal, IsHeartbeat: true}}}
+	return &wire.Request{Group: 1, Body: &wire.Request_Forward{Forward: &wire.ForwardRequest{Request: encoded, IsHeartbeat: isHeartbeat}}}
+}
+
+func TestForwardedPinRenewalIsSentWhileNoLeaderIsKnown(t *testing.T) {
 	c := newCluster()
+	require.Equal(t, []string{"a"}, c.sendAndListDestinations(newEnvelope(t, newPin(false), true)))
 	c.router.HandleDisconnect("a", errors.New("connection reset"))
-	var violation error
-	if !slices.Contains(c.sendAndListDestinations(envelope), "a") {
-		violation = errors.New("the forwarded pin renewal was not sent to node a, which leads group 1")
-	}
-	knownbug.Expect(t, violation)
+	require.ElementsMatch(t, []string{"a", "b", "c"}, c.sendAndListDestinations(newEnvelope(t, newPin(false), true)))
+
+	heartbeat := &wire.Request{Group: 1, Body: &wire.Request_Heartbeat{Heartbeat: new(wire.HeartbeatRequest)}}
+	require.Empty(t, c.sendAndListDestinations(newEnvelope(t, heartbeat, true)))
+	require.Empty(t, c.sendAndListDestinations(newEnvelope(t, newPin(true), false)))
 }

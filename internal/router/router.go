@@ -23,6 +23,9 @@ import (
 // which is the precision of timeouts.
 const tickInterval = 10 * time.Millisecond
 
+// maxPinRequestSize exceeds the encoded size of any pin request, and bounds what a relay decodes of a forwarded one.
+const maxPinRequestSize = 64
+
 // Config configures a Router.
 type Config struct {
 	Loop   eventloop.Loop
@@ -126,7 +129,7 @@ func (r *Router) Send(request *wire.Request) {
 	if route.leader == "" {
 		r.startSearch(route)
 	}
-	if pin := request.GetPin(); pin != nil && !pin.Release && route.isSearching {
+	if route.isSearching && isPinRenewal(request) {
 		r.sendToOtherReplicas(route, request)
 	}
 	if route.leader == "" {
@@ -135,6 +138,16 @@ func (r *Router) Send(request *wire.Request) {
 	request.Id = 0
 	r.markIfRelayed(route, request)
 	r.sender.SendRequest(route.leader, request)
+}
+
+// isPinRenewal reports whether request is a pin renewal, or forwards one.
+func isPinRenewal(request *wire.Request) bool {
+	if forward := request.GetForward(); forward.GetIsHeartbeat() && len(forward.Request) <= maxPinRequestSize {
+		if request = new(wire.Request); request.UnmarshalVT(forward.Request) != nil {
+			return false
+		}
+	}
+	return request.GetPin() != nil && !request.GetPin().Release
 }
 
 // sendToOtherReplicas sends a copy of request, with ID 0, to each of route.addresses except route.leader.
