@@ -13,7 +13,8 @@ all 10 transactions of 4 such writers at 30 Mbit/s.
 
 **Cost.** A call behind a backlog fails that much later.
 
-**Not changed.** Requests for timestamps keep their fixed timeout, also behind another transaction's backlog. A call that moves to another
-leader or connection during its upload gets no second extension, and its transaction is rerun.
+**Two suspected limits, refuted.** This fix gives no extension to a request for a timestamp, and no second one to a call that moves to another leader.
+The [link delay](bug-slow-client-downlink.md) now covers both. With a timeout of 3 s and uploads of 5 s over real sockets,
+`TestTimestampRequestOutlastsItsTimeoutBehindAnUpload` and `TestCallOutlastsItsTimeoutWhileItIsBeingSentToASecondLeader` passed without a further change.
 
 **Tests.** `TestCallOutlastsItsTimeoutWhileItIsBeingSent` and `TestUnansweredCallTimesOutAfterItIsSent`.

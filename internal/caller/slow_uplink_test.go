@@ -3,12 +3,14 @@ package caller_test
 import (
 	"net"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/caller"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/transport"
 	"github.com/primakv/primakv/internal/wire"
@@ -45,41 +47,89 @@ type fakeLeader struct{ ignoresPrewrites bool }
 
 func (l fakeLeader) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
 	for _, request := range frame.Requests {
-		if !l.ignoresPrewrites || request.GetPrewrite() == nil {
-			rpc.Call{Request: request, Responder: responder}.Reply(new(wire.Response))
+		switch call := (rpc.Call{Request: request, Responder: responder}); {
+		case request.GetGetTimestamps() != nil:
+			call.Reply(&wire.Response{Body: &wire.Response_Timestamps{Timestamps: &wire.GetTimestampsResponse{First: keyspace.TimestampStep}}})
+		case !l.ignoresPrewrites || request.GetPrewrite() == nil:
+			call.Reply(new(wire.Response))
 		}
 	}
 }
 
-func sendLargePrewrite(t *testing.T, leader fakeLeader) *wire.Response {
-	server := transport.NewServer(transport.ServerConfig{Handler: leader})
-	defer server.Close()
+// deposedLeader redirects all requests to successor, from the first prewrite on.
+type deposedLeader struct {
+	successor string
+	isDeposed atomic.Bool
+}
+
+func (l *deposedLeader) HandleFrame(frame *wire.Frame, responder rpc.Responder) {
+	for _, request := range frame.Requests {
+		if call := (rpc.Call{Request: request, Responder: responder}); request.GetPrewrite() != nil || l.isDeposed.Load() {
+			l.isDeposed.Store(true)
+			call.Fail(&wire.Error{Code: wire.ErrorCode_NOT_LEADER, LeaderAddress: l.successor})
+		} else {
+			call.Reply(new(wire.Response))
+		}
+	}
+}
+
+func startThrottledNode(t *testing.T, config transport.ServerConfig) (address string) {
+	server := transport.NewServer(config)
+	t.Cleanup(func() { server.Close() })
 	node := httptest.NewUnstartedServer(server)
 	node.Listener = throttledListener{node.Listener}
 	node.Start()
-	defer node.Close()
-	address := node.Listener.Addr().String()
+	t.Cleanup(node.Close)
+	return node.Listener.Addr().String()
+}
 
+// dialLeader returns a client that presumes the leader of all groups at address.
+func dialLeader(t *testing.T, address string) *caller.Caller {
 	client := caller.Dial([]string{address}, nil)
-	defer client.Close()
+	t.Cleanup(client.Close)
 	placement := &wire.Placement{NodeIds: []uint32{1}, LeaderNodeId: 1}
 	client.Loop.Post(func() {
 		client.Router.SetClusterMap(&wire.ClusterMap{
 			Version: 1, Nodes: []*wire.Node{{Id: 1, Address: address}}, Groups: []*wire.Placement{placement, placement},
 		})
 	})
+	return client
+}
+
+func newLargePrewrite() *wire.Request {
 	prewrite := &wire.PrewriteRequest{Mutations: []*wire.Mutation{{Value: make([]byte, largeValueSize)}}}
-	response, err := client.CallLeader(t.Context(), &wire.Request{Group: 1, Body: &wire.Request_Prewrite{Prewrite: prewrite}}, callTimeout)
+	return &wire.Request{Group: 1, Body: &wire.Request_Prewrite{Prewrite: prewrite}}
+}
+
+func sendLargePrewrite(t *testing.T, config transport.ServerConfig) *wire.Response {
+	response, err := dialLeader(t, startThrottledNode(t, config)).CallLeader(t.Context(), newLargePrewrite(), callTimeout)
 	require.NoError(t, err)
 	return response
 }
 
+func TestCallOutlastsItsTimeoutWhileItIsBeingSentToASecondLeader(t *testing.T) {
+	t.Parallel()
+	first := &deposedLeader{successor: startThrottledNode(t, transport.ServerConfig{Handler: fakeLeader{}})}
+	require.Nil(t, sendLargePrewrite(t, transport.ServerConfig{Handler: first}).Error)
+	require.True(t, first.isDeposed.Load())
+}
+
+func TestTimestampRequestOutlastsItsTimeoutBehindAnUpload(t *testing.T) {
+	t.Parallel()
+	client, failures := dialLeader(t, startThrottledNode(t, transport.ServerConfig{Handler: fakeLeader{}})), make(chan *wire.Error, 1)
+	client.Loop.Post(func() {
+		client.Router.Call(newLargePrewrite(), callTimeout, func(*wire.Response) {})
+		client.Router.GetTimestamp(0, callTimeout, func(_ keyspace.Timestamp, failure *wire.Error) { failures <- failure })
+	})
+	require.Nil(t, <-failures)
+}
+
 func TestCallOutlastsItsTimeoutWhileItIsBeingSent(t *testing.T) {
 	t.Parallel()
-	require.Nil(t, sendLargePrewrite(t, fakeLeader{}).Error)
+	require.Nil(t, sendLargePrewrite(t, transport.ServerConfig{Handler: fakeLeader{}}).Error)
 }
 
 func TestUnansweredCallTimesOutAfterItIsSent(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, wire.ErrorCode_UNAVAILABLE, sendLargePrewrite(t, fakeLeader{ignoresPrewrites: true}).Error.GetCode())
+	require.Equal(t, wire.ErrorCode_UNAVAILABLE, sendLargePrewrite(t, transport.ServerConfig{Handler: fakeLeader{ignoresPrewrites: true}}).Error.GetCode())
 }
