@@ -21,10 +21,15 @@ The heartbeats of that lock then wait behind the upload in the buffers of the ke
   to report progress to the shards, and no time was left to test that.
 - The first version of the test used two shards on three nodes, and committed. It fails once both shards have the same leader.
 
+**Fix for one large value.** A commit above 64 KiB sends its prewrites in descending order of size. No lock then exists during the largest upload, and
+the documented TTL stays. A claim of one job has one large value. The order of prewrites was never a safety rule. The fix was tested in virtual time only.
+
+**Still open.** The lock of the largest prewrite waits for the second largest on its connection, and any lock for the upload of another transaction.
+
 **Workaround.** `WithLockTTL` above the upload time. `WaitAndClaim` has no such option, so a worker needs `ClaimBatch` in an `Update` of its own.
 
 **The 128 workers.** A repetition at 10 Mbit/s claimed 175 jobs of 500 kB in 348 attempts. The end of the run cancelled 128 attempts, one per worker.
 Only 45 were reruns: 5 after an overload refusal, 40 after a conflict, and none after an expired lock. The conflicts fit reservations
 that end during a download, which is their documented cost, but that was not tested separately. The result of 70 jobs did not recur in this one run.
 
-**Test.** `TestCommitFinishesBehindItsOwnBufferedUpload`, an expected failure in virtual time. Its control commits with a TTL of 20 s.
+**Tests.** `TestCommitFinishesBehindItsOwnBufferedUpload` failed with "transaction aborted" before the fix. `TestCommitFinishesBehindTwoBufferedUploads` is an expected failure, whose control commits with a TTL of 20 s.

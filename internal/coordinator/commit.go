@@ -171,6 +171,9 @@ func (m *commit) prewrite() {
 	if (m.hasOldStartTS || len(m.validations) > 0) && m.sentCount == 0 {
 		m.requestCommitBound()
 	}
+	if count == len(m.participants) && m.txn.keys.writeSize > maxForwardedSize {
+		m.sendLargestPrewritesFirst()
+	}
 	for index := range count {
 		if p := &m.participants[(offset+index)%len(m.participants)]; !p.isSent {
 			m.sendPrewrite(p)
@@ -178,6 +181,21 @@ func (m *commit) prewrite() {
 	}
 	if m.pendingCount == 0 {
 		m.completePrewrites()
+	}
+}
+
+// sendLargestPrewritesFirst minimizes the bytes that follow a prewrite on its connection. The heartbeats of its
+// lock wait behind those bytes in the buffers of the network, possibly for longer than MaxAdaptiveTTL.
+func (m *commit) sendLargestPrewritesFirst() {
+	indexes, sizes := make([]int, len(m.participants)), make([]int, len(m.participants))
+	for index := range m.participants {
+		indexes[index], sizes[index] = index, m.participants[index].body.Prewrite.SizeVT()
+	}
+	slices.SortStableFunc(indexes, func(first, second int) int { return cmp.Compare(sizes[second], sizes[first]) })
+	for _, index := range indexes {
+		if p := &m.participants[index]; !p.isSent {
+			m.sendPrewrite(p)
+		}
 	}
 }
 

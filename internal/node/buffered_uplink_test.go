@@ -43,9 +43,9 @@ func (c *cluster) findShardsWithSameLeader() []keyspace.GroupID {
 	return nil
 }
 
-// commitOverBufferedUplink writes 1 byte to one shard and 1 MB to another shard of the same leader.
+// commitOverBufferedUplink writes one value of valueSizes to each of two shards of the same leader.
 // It returns the error of the fifth attempt if none commits.
-func commitOverBufferedUplink(t *testing.T, options coordinator.Options) (err error) {
+func commitOverBufferedUplink(t *testing.T, options coordinator.Options, valueSizes ...int) (err error) {
 	const shardCount, maxAttemptCount = 6, 5
 	c := startCluster(t, 3, shardCount, Config{})
 	shards := c.findShardsWithSameLeader()
@@ -61,7 +61,7 @@ func commitOverBufferedUplink(t *testing.T, options coordinator.Options) (err er
 	txn := coordinator.New(coordinator.Config{Loop: c.scheduler, Router: c.client, ShardCount: shardCount}).Begin(options, setResult)
 	for attemptCount := 1; ; attemptCount++ {
 		require.NoError(t, waitForResult())
-		for index, valueSize := range []int{1, 1_000_000} {
+		for index, valueSize := range valueSizes {
 			key := []byte("key")
 			for suffix := 0; keyspace.LocateKey(key, shardCount) != shards[index]; suffix++ {
 				key = fmt.Appendf(nil, "key%d", suffix)
@@ -76,10 +76,16 @@ func commitOverBufferedUplink(t *testing.T, options coordinator.Options) (err er
 	}
 }
 
-// The heartbeats wait 4 s behind the large prewrite, which exceeds coordinator.MaxAdaptiveTTL.
+// A heartbeat would wait 4 s behind the large prewrite, which exceeds coordinator.MaxAdaptiveTTL.
 func TestCommitFinishesBehindItsOwnBufferedUpload(t *testing.T) {
-	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{LockTTL: 20 * time.Second}))
-	violation := commitOverBufferedUplink(t, coordinator.Options{})
+	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{}, 1, 1_000_000))
+	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{}, 1_000_000, 1))
+}
+
+// The lock of the first prewrite waits 2.2 s for a heartbeat. See journal/bug-buffered-upload-expires-locks.md.
+func TestCommitFinishesBehindTwoBufferedUploads(t *testing.T) {
+	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{LockTTL: 20 * time.Second}, 550_000, 550_000))
+	violation := commitOverBufferedUplink(t, coordinator.Options{}, 550_000, 550_000)
 	if violation != nil {
 		require.ErrorIs(t, violation, coordinator.ErrTxnAborted)
 	}
