@@ -1,9 +1,16 @@
-# Scans at the start of an outage fill a gateway's memory (open)
+# Scans at the start of an outage filled a gateway's memory
 
 **Found by** the developers, as [a limit of a fix](bug-gateway-calls-admitted-at-the-start-of-an-outage.md).
 
-**How it shows.** 200 scans arrive just after a shard's last answer to a ping. At a memory limit of 1 GiB, a scan of an available shard is then refused as overloaded. The test runs the gateway's admission against a mock cluster.
+**How it showed.** 200 scans arrived just after a shard's last answer to a ping. At a memory limit of 1 GiB, a scan of an available shard was then refused as overloaded. The test runs the gateway's admission against a mock cluster.
 
-**Cause.** The gate trusts an answer for a second, and an admitted scan keeps its memory until its timeout.
+**Cause.** The gate trusts an answer for a second, and an admitted scan kept its memory, or its position in the queue for memory, until its timeout.
 
-**Test.** `TestScansAtTheStartOfAnOutageDelayNoOtherRead` is an expected failure.
+**Fix.** A `Read` or `Scan` whose memory a check covers repeats that check every 250 ms, with an answer of at most that age. If it fails, the attempt is canceled and its memory released.
+The call then waits like one that arrived during the outage, so an election does not fail it. The wait for memory is part of the attempt: otherwise the queued scans would take the released memory in turn.
+
+**Cost.** The budget can still be full for about 1.5 s. A shard gets up to four pings per second from a gateway with such calls, and a ping that takes over a second repeats their attempts.
+
+**Not covered.** An admitted `Commit` keeps its memory until it ends. It cannot release its request and continue later, and canceling it would abort a transaction that outlasts an election today.
+
+**Tests.** `TestScansAtTheStartOfAnOutageDelayNoOtherRead`, whose mock scan now ends with its context like a real one, and `TestCheckedReadIsRepeatedAfterAnElection`. Both failed before the fix.

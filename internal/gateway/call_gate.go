@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	// repeatedPingTimeout replaces availabilityTimeout as the wait for a ping that closely follows a failed one.
 	repeatedPingTimeout = 250 * time.Millisecond
 )
+
+var errShardCheckFailed = errors.New("does not answer, and the gateway has no memory for another call that waits")
 
 // callGate keeps the calls that wait for an unavailable shard, a lock or a contended key from filling budgets.work or budgets.calls.
 // A call either holds a slot in a bounded part of them, or has passed a check that it will not wait long.
@@ -119,11 +123,23 @@ func (p *gatePermit) runWithShardChecks(ctx context.Context, call func(context.C
 	if p.isCounted || p.queuedSpans != nil {
 		return call(ctx)
 	}
+	ctx, stop := p.startShardChecks(ctx)
+	defer stop()
+	err := call(ctx)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// startShardChecks checks the shards of p every recheckInterval until stop. A failure cancels checkedCtx with a
+// cause that matches errShardCheckFailed.
+func (p *gatePermit) startShardChecks(ctx context.Context) (checkedCtx context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	gate, cluster, shards := p.gate, p.cluster, p.listShards() // The owner of p may change its needs meanwhile.
 	timer := time.AfterFunc(recheckInterval, func() {
 		for ctx.Err() == nil {
-			if err := p.checkShards(); err != nil { // It reads only constant fields of p.
+			if err := gate.checkShards(cluster, shards, recheckInterval); err != nil {
 				cancel(err)
 			}
 			select {
@@ -132,12 +148,10 @@ func (p *gatePermit) runWithShardChecks(ctx context.Context, call func(context.C
 			}
 		}
 	})
-	defer timer.Stop()
-	err := call(ctx)
-	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		return context.Cause(ctx)
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
 	}
-	return err
 }
 
 // admitQueueWait covers a wait for spans, and may be called once. No check shows how long that lasts, so it always needs a slot.
@@ -198,10 +212,18 @@ func (p *gatePermit) releaseWork() {
 	p.reservations, p.isChecked = nil, false
 }
 
+func (p *gatePermit) listShards() []keyspace.GroupID {
+	return slices.Collect(maps.Keys(p.getNeeds().shards))
+}
+
 func (p *gatePermit) checkShards() error {
+	return p.gate.checkShards(p.cluster, p.listShards(), availabilityTimeout)
+}
+
+func (g *callGate) checkShards(cluster shardPinger, shards []keyspace.GroupID, maxAnswerAge time.Duration) error {
 	pings := map[keyspace.GroupID]*shardPing{}
-	for shard := range p.getNeeds().shards {
-		pings[shard] = p.gate.getOrStartPing(p.cluster, shard)
+	for _, shard := range shards {
+		pings[shard] = g.getOrStartPing(cluster, shard, maxAnswerAge)
 	}
 	for shard, ping := range pings {
 		select {
@@ -213,7 +235,7 @@ func (p *gatePermit) checkShards() error {
 			if shard == keyspace.MetadataGroup {
 				name = "the timestamp oracle"
 			}
-			return fmt.Errorf("%w: %s does not answer, and the gateway has no memory for another call that waits", coordinator.ErrUnavailable, name)
+			return fmt.Errorf("%w: %s %w", coordinator.ErrUnavailable, name, errShardCheckFailed)
 		}
 	}
 	return nil
@@ -226,8 +248,8 @@ func (p *gatePermit) checkLocks(ctx context.Context) error {
 	return err
 }
 
-// getOrStartPing returns a ping that is in flight or was answered within availabilityTimeout.
-func (g *callGate) getOrStartPing(cluster shardPinger, shard keyspace.GroupID) *shardPing {
+// getOrStartPing returns a ping that is in flight or was answered within maxAnswerAge.
+func (g *callGate) getOrStartPing(cluster shardPinger, shard keyspace.GroupID, maxAnswerAge time.Duration) *shardPing {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	ping := &shardPing{deadline: time.Now().Add(availabilityTimeout), done: make(chan struct{})}
@@ -235,10 +257,9 @@ func (g *callGate) getOrStartPing(cluster shardPinger, shard keyspace.GroupID) *
 	case previous == nil:
 	case !previous.isDone():
 		return previous
-	case time.Since(previous.endedAt) >= availabilityTimeout:
-	case previous.isAnswered:
+	case previous.isAnswered && time.Since(previous.endedAt) < maxAnswerAge:
 		return previous
-	default:
+	case !previous.isAnswered && time.Since(previous.endedAt) < availabilityTimeout:
 		ping.deadline = time.Now().Add(repeatedPingTimeout)
 	}
 	g.pings[shard] = ping

@@ -75,7 +75,7 @@ func TestScansForAnUnavailableShardDelayNoOtherRead(t *testing.T) {
 				defer a.release()
 				permit := gate.newPermit(cluster, 1, func(needs *callNeeds) { needs.addRange(keyRange, true) })
 				defer permit.release()
-				return a.runRead(t.Context(), permit, resultLimit{size: maxScanResultSize}, func(memory coordinator.ReadMemory) error {
+				return a.runRead(t.Context(), permit, resultLimit{size: maxScanResultSize}, func(_ context.Context, memory coordinator.ReadMemory) error {
 					if err := memory.Reserve(1 << 20); err != nil {
 						return err
 					}

@@ -33,7 +33,7 @@ func TestHeldReadWaitsForItsLockWhileTheQuarterIsFull(t *testing.T) {
 		a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
 		defer a.release()
 		permit := gate.newPermit(cluster, 1, func(needs *callNeeds) { needs.addReads(coordinator.ReadSet{Keys: [][]byte{[]byte("key")}}) })
-		require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxReadSize}, func(memory coordinator.ReadMemory) error {
+		require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxReadSize}, func(_ context.Context, memory coordinator.ReadMemory) error {
 			return memory.Reserve(1 << 20)
 		}))
 		require.WithinRange(t, time.Now(), cluster.unlockAt, cluster.unlockAt.Add(2*recheckInterval))

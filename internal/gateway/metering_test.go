@@ -109,7 +109,7 @@ func TestReadWithoutFreeMemoryWaitsForItsLargestResult(t *testing.T) {
 		a, start := &admission{budgets: b, call: b.calls.NewReservation(nil)}, time.Now()
 		var results []error
 		permit := newCallGate(b).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
-		require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxReadSize, isEnforced: true}, func(memory coordinator.ReadMemory) error {
+		require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxReadSize, isEnforced: true}, func(_ context.Context, memory coordinator.ReadMemory) error {
 			results = append(results, cmp.Or(memory.Reserve(1<<20), memory.Reserve(maxReadSize-1<<20)))
 			return results[len(results)-1]
 		}))

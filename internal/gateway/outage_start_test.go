@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"fmt"
+	"context"
 	"runtime"
 	"sync"
 	"testing"
@@ -12,10 +12,8 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
-// See journal/bug-scans-at-the-start-of-an-outage-fill-the-gateway.md.
 func TestScansAtTheStartOfAnOutageDelayNoOtherRead(t *testing.T) {
 	// The race detector crashes if several threads run the timers of one synctest bubble at once.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -30,12 +28,19 @@ func TestScansAtTheStartOfAnOutageDelayNoOtherRead(t *testing.T) {
 			a, permit := &admission{budgets: b, call: b.calls.NewReservation(nil)}, newScanPermit(keyRange)
 			defer a.release()
 			defer permit.release()
-			return a.runRead(t.Context(), permit, resultLimit{size: maxScanResultSize}, func(memory coordinator.ReadMemory) error {
+			return a.runRead(t.Context(), permit, resultLimit{size: maxScanResultSize}, func(ctx context.Context, memory coordinator.ReadMemory) error {
 				if err := memory.Reserve(1 << 20); err != nil {
 					return err
 				}
 				firstShard, _ := keyspace.LocateShards(keyRange.Start, keyRange.End, cluster.ShardCount())
-				return cluster.PingShard(t.Context(), firstShard)
+				result := make(chan error, 1)
+				go func() { result <- cluster.PingShard(ctx, firstShard) }()
+				select { // Like the scan of a real client, this one ends with ctx.
+				case err := <-result:
+					return err
+				case <-ctx.Done():
+					return ctx.Err()
+				}
 			})
 		}
 		require.NoError(t, newScanPermit(coordinator.KeyRange{}).checkShards()) // The gate trusts this answer for availabilityTimeout.
@@ -48,10 +53,41 @@ func TestScansAtTheStartOfAnOutageDelayNoOtherRead(t *testing.T) {
 		time.Sleep(availabilityTimeout / 2)
 
 		startedAt, prefix := time.Now(), []byte("{healthy}")
-		violation := scanRange(coordinator.KeyRange{Start: prefix, End: keyspace.PrefixEnd(prefix)})
-		if elapsed := time.Since(startedAt); violation == nil && elapsed > availabilityTimeout {
-			violation = fmt.Errorf("a scan of an available shard took %v", elapsed)
-		}
-		knownbug.ExpectRace(t, violation)
+		require.NoError(t, scanRange(coordinator.KeyRange{Start: prefix, End: keyspace.PrefixEnd(prefix)}))
+		require.LessOrEqual(t, time.Since(startedAt), availabilityTimeout)
+	})
+}
+
+// stalledCluster answers no ping until resumed is closed.
+type stalledCluster struct {
+	unlockedCluster
+	resumed chan struct{}
+}
+
+func (c *stalledCluster) PingShard(context.Context, keyspace.GroupID) error {
+	<-c.resumed
+	return nil
+}
+
+func TestCheckedReadIsRepeatedAfterAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, cluster := newBudgets(256<<20), &stalledCluster{resumed: make(chan struct{})}
+		a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
+		defer a.release()
+		permit := newCallGate(b).newPermit(cluster, 1, func(needs *callNeeds) { needs.addShardOf([]byte("key")) })
+		defer permit.release()
+		permit.isChecked = true
+		time.AfterFunc(3*time.Second, func() { close(cluster.resumed) })
+		attemptCount := 0
+		require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxReadSize}, func(ctx context.Context, _ coordinator.ReadMemory) error {
+			attemptCount++
+			select {
+			case <-cluster.resumed:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}))
+		require.Equal(t, 2, attemptCount)
 	})
 }

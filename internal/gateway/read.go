@@ -45,7 +45,7 @@ func (s service) Read(ctx context.Context, request *api.ReadRequest) (*api.ReadR
 	addNeeds := func(needs *callNeeds) { needs.setSnapshotKeys(keys...) }
 	return response, s.readSnapshot(ctx, request.Txn, snapshotRead{
 		keys: keys, getLimit: func(int) resultLimit { return limit }, addNeeds: addNeeds,
-		fetchEntries: func(txn *client.Txn) (_ coordinator.ReadSet, err error) {
+		fetchEntries: func(ctx context.Context, txn *client.Txn) (_ coordinator.ReadSet, err error) {
 			response.Entries, err = readEntries(ctx, txn, keys, request.Format)
 			return txn.ExportReadSet(), err
 		},
@@ -121,7 +121,7 @@ func (s service) Scan(ctx context.Context, request *api.ScanRequest) (*api.ScanR
 	getLimit := func(shardCount int) resultLimit { return getScanResultLimit(keyRange, shardCount) }
 	return response, s.readSnapshot(ctx, request.Txn, snapshotRead{
 		isSkipLocked: request.SkipLocked, getLimit: getLimit, addNeeds: addNeeds,
-		fetchEntries: func(txn *client.Txn) (_ coordinator.ReadSet, err error) {
+		fetchEntries: func(ctx context.Context, txn *client.Txn) (_ coordinator.ReadSet, err error) {
 			response.Entries, response.Cursor, err = scanPage(ctx, txn, keyRange, request)
 			reads := txn.ExportReadSet()
 			if !request.SkipLocked && len(reads.Ranges) == 0 {
@@ -220,8 +220,8 @@ type snapshotRead struct {
 	isSkipLocked bool
 	getLimit     func(shardCount int) resultLimit
 	addNeeds     func(*callNeeds)
-	// fetchEntries returns what the token covers. It is called again if its result had no memory.
-	fetchEntries func(*client.Txn) (coordinator.ReadSet, error)
+	// fetchEntries returns what the token covers. It is called again if its result had no memory, or a shard has stopped answering.
+	fetchEntries func(context.Context, *client.Txn) (coordinator.ReadSet, error)
 	// completeResponse may refuse the call. It precedes the registration, since a Commit could not send the token of a refused call.
 	completeResponse func(txnText string, token []byte) error
 }
@@ -249,12 +249,12 @@ func (s service) readSnapshot(ctx context.Context, txnText string, read snapshot
 	})
 	defer permit.release()
 	register := startRegistration(ctx, cluster, handle, read.keys)
-	err = getAdmission(ctx).runRead(ctx, permit, read.getLimit(cluster.ShardCount()), func(memory coordinator.ReadMemory) (err error) {
+	err = getAdmission(ctx).runRead(ctx, permit, read.getLimit(cluster.ShardCount()), func(ctx context.Context, memory coordinator.ReadMemory) (err error) {
 		if txn, err = cluster.Resume(ctx, handle.id, coordinator.ReadSet{}, coordinator.Options{Retry: handle.retry}); err != nil {
 			return err
 		}
 		txn.LimitReads(memory)
-		if reads, err = read.fetchEntries(txn); err != nil {
+		if reads, err = read.fetchEntries(ctx, txn); err != nil {
 			// After a success, the reservations of a skip-locked scan stay for the caller's Commit.
 			txn.Release()
 			if txn = nil; errors.Is(err, coordinator.ErrTxnTooOld) {

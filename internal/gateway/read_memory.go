@@ -74,14 +74,21 @@ func (m *readMemory) close() {
 
 // runRead repeats attempt until its result has memory, which permit covers. The size of a result is unknown in advance, so
 // the first attempt takes only free memory. A later one starts with a reservation, for which it waits without a result.
-func (a *admission) runRead(ctx context.Context, permit *gatePermit, limit resultLimit, attempt func(coordinator.ReadMemory) error) error {
+func (a *admission) runRead(ctx context.Context, permit *gatePermit, limit resultLimit, attempt func(context.Context, coordinator.ReadMemory) error) error {
 	if err := permit.admitRequest(ctx, a.requestCost); err != nil {
 		return err
 	}
-	for reservedSize := int64(inlineSize / resultCopyCount); ; {
+	for reservedSize, isRepeated := int64(inlineSize/resultCopyCount), false; ; isRepeated = true {
 		memory := &readMemory{limit: limit, isChecked: permit.isChecked, admission: a, permit: permit, reservedSize: reservedSize}
-		err := attempt(memory)
-		memory.close()
+		err := permit.runReadAttempt(ctx, func(ctx context.Context) error {
+			defer memory.close()
+			if isRepeated {
+				if err := a.reserveWork(ctx, resultCopyCount*reservedSize); err != nil {
+					return err
+				}
+			}
+			return attempt(ctx, memory)
+		})
 		// A slow caller must not keep the unused part while it receives the response.
 		if unusedSize := resultCopyCount * (reservedSize - memory.usedSize); err == nil && unusedSize > inlineSize {
 			a.work[0].Shrink(unusedSize)
@@ -89,7 +96,7 @@ func (a *admission) runRead(ctx context.Context, permit *gatePermit, limit resul
 		var blocked *coordinator.ScanBlockedError
 		if errors.As(err, &blocked) {
 			permit.getNeeds().setSnapshotKeys(blocked.Key)
-		} else if !errors.Is(err, errNeedsMemory) {
+		} else if !errors.Is(err, errNeedsMemory) && !errors.Is(err, errShardCheckFailed) {
 			return err
 		}
 		a.releaseWork()
@@ -102,8 +109,20 @@ func (a *admission) runRead(ctx context.Context, permit *gatePermit, limit resul
 				reservedSize = limit.size
 			}
 		}
-		if err := a.reserveWork(ctx, resultCopyCount*reservedSize); err != nil {
-			return err
-		}
 	}
+}
+
+// runReadAttempt runs attempt. If a check covers its memory, and that check fails later, attempt is canceled and the
+// result matches errShardCheckFailed: the answer to the first check may have preceded an outage.
+func (p *gatePermit) runReadAttempt(ctx context.Context, attempt func(context.Context) error) error {
+	if !p.isChecked {
+		return attempt(ctx)
+	}
+	ctx, stop := p.startShardChecks(ctx)
+	defer stop()
+	err := attempt(ctx)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, errShardCheckFailed) {
+		return cause
+	}
+	return err
 }

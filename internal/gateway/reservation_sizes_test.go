@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -75,7 +76,7 @@ func TestFinishedReadKeepsOnlyTheMemoryOfItsResult(t *testing.T) {
 	other, _ := tryReserveCall(b, callSize{workSize: b.workSize})
 	a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
 	permit := newCallGate(b).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
-	require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxScanResultSize}, func(memory coordinator.ReadMemory) error {
+	require.NoError(t, a.runRead(t.Context(), permit, resultLimit{size: maxScanResultSize}, func(_ context.Context, memory coordinator.ReadMemory) error {
 		defer other.release() // Only the first attempt finds no free memory.
 		return memory.Reserve(resultSize)
 	}))
@@ -90,7 +91,7 @@ func TestScanOfTheMostShardsReservesTheKeysOfAllPages(t *testing.T) {
 	a := &admission{budgets: b, call: b.calls.NewReservation(nil)}
 	permit := newCallGate(b).newPermit(new(unlockedCluster), 1, func(*callNeeds) {})
 	limit := getScanResultLimit(coordinator.KeyRange{End: key}, placement.MaxShardCount)
-	require.NoError(t, a.runRead(t.Context(), permit, limit, func(memory coordinator.ReadMemory) error {
+	require.NoError(t, a.runRead(t.Context(), permit, limit, func(_ context.Context, memory coordinator.ReadMemory) error {
 		for range placement.MaxShardCount {
 			if err := memory.Reserve(pageSize); err != nil {
 				return err
