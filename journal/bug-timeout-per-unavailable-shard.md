@@ -1,9 +1,17 @@
-# A client waits one timeout for each unavailable shard (open)
+# A client waits one timeout for each unavailable shard (fixed for workers)
 
 **Found by** an independent tester (a model) of the clients, [as pauses of workers](bug-workers-pause-behind-passed-jobs.md).
 
-**How it shows.** With 2 of 5 nodes stopped, consecutive reads of two shards that both need those nodes take 10 s to fail. Workers pass the jobs of a shard only after such a failure. The test has the reads, not the workers.
+**How it showed.** With 2 of 5 nodes stopped, workers passed the jobs of a shard only after a request to that shard had timed out. Consecutive reads of two such shards take 10 s to fail.
 
-**Cause.** A client learns of an outage for each shard separately.
+**Cause.** A client learned of an outage for each shard separately.
 
-**Test.** `TestClientWaitsOneTimeoutForAllShardsOfAnOutage` is an expected failure.
+**Fix.** Once a shard has left its ping unanswered after a failure, the client also pings each shard that has no majority without that shard's nodes. Workers pass the jobs of those that do not answer within 500 ms.
+
+**Rejected designs.** Pinging all shards would make each of thousands of clients connect to every node. Letting the further pings spread in turn would never end on a link with a round trip above 500 ms.
+
+**Cost.** One ping per related shard and outage. Shards that depend on other failed nodes can still cost another timeout.
+
+**Open for other calls.** Each read waits its own 5 s, also for a shard that is known to be down. A shorter wait would fail calls that succeed today because their shard returns in time, and a plain read, unlike a worker, has no other key to turn to.
+
+**Tests.** `TestWorkerFindsAllShardsOfAnOutageWithItsFirstFailure` failed before the fix. `TestClientWaitsOneTimeoutForAllShardsOfAnOutage` has the reads, and is an expected failure.

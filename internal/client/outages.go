@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // This file tells a caller that can choose its keys, such as a job queue, which shards to avoid.
@@ -28,7 +30,9 @@ type outageTable struct {
 type outagePing struct {
 	deadline   time.Time
 	isAnswered chan struct{}
-	lockedKeys sync.Map // The set of the keys, as strings, that were found locked with a primary on this shard.
+	// pingRelatedShards has an effect at most once. Its pings do not spread further, which on a slow link would never end.
+	pingRelatedShards func()
+	lockedKeys        sync.Map // The set of the keys, as strings, that were found locked with a primary on this shard.
 }
 
 // CheckShardsOnFailure makes the client ping the shards of keys if a read or the commit of t gets no answer.
@@ -85,9 +89,36 @@ func (c *Client) CheckShards(callCtx context.Context, callErr error, keys iter.S
 	}
 }
 
-// startOutagePing pings shard until it answers or c is closed.
+// startOutagePing pings shard until it answers or c is closed. Once IsUnavailable reports shard, the shards that may
+// have failed with it are pinged too, so that a caller does not need a timeout to find each of them.
 func (c *Client) startOutagePing(shard keyspace.GroupID) {
-	ping := &outagePing{deadline: time.Now().Add(outageTimeout), isAnswered: make(chan struct{})}
+	c.pingUntilAnswered(shard, sync.OnceFunc(func() {
+		for _, related := range c.listRelatedShards(shard) {
+			c.pingUntilAnswered(related, func() {})
+		}
+	}))
+}
+
+// listRelatedShards returns the other shards that have no majority without the nodes of shard, or none if c is closed.
+func (c *Client) listRelatedShards(shard keyspace.GroupID) (related []keyspace.GroupID) {
+	first, clusterMaps := &c.workers[0], make(chan *wire.ClusterMap, 1)
+	first.loop.Post(func() { clusterMaps <- first.router.ClusterMap() })
+	select {
+	case <-c.lifetime.Done():
+	case clusterMap := <-clusterMaps:
+		isSuspected := func(nodeID uint32) bool { return slices.Contains(clusterMap.Groups[shard].NodeIds, nodeID) }
+		for index, group := range clusterMap.Groups {
+			other, remainingIDs := keyspace.GroupID(index), slices.DeleteFunc(slices.Clone(group.NodeIds), isSuspected)
+			if other != shard && other != keyspace.MetadataGroup && len(remainingIDs) <= len(group.NodeIds)/2 {
+				related = append(related, other)
+			}
+		}
+	}
+	return related
+}
+
+func (c *Client) pingUntilAnswered(shard keyspace.GroupID, pingRelatedShards func()) {
+	ping := &outagePing{deadline: time.Now().Add(outageTimeout), isAnswered: make(chan struct{}), pingRelatedShards: pingRelatedShards}
 	if _, isPending := c.outages.pings.LoadOrStore(shard, ping); isPending {
 		return
 	}
@@ -112,10 +143,12 @@ func (c *Client) IsUnavailable(key []byte) bool {
 	if !isPending {
 		return false
 	}
+	ping := stored.(*outagePing)
 	select {
-	case <-stored.(*outagePing).isAnswered:
+	case <-ping.isAnswered:
 		return false
-	case <-time.After(time.Until(stored.(*outagePing).deadline)):
+	case <-time.After(time.Until(ping.deadline)):
+		ping.pingRelatedShards()
 		return true
 	}
 }
