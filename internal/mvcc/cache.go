@@ -17,9 +17,9 @@ type cache struct {
 }
 
 // newCache returns a cache that holds only the empty key and knows nothing about other keys.
-func newCache(segmentSize int) *cache {
+func newCache(segmentSize, hashPartitionCount int) *cache {
 	c := &cache{arena: newArena(segmentSize)}
-	c.hashed = hashIndex{items: &c.arena, seed: maphash.MakeSeed()}
+	c.hashed = hashIndex{items: &c.arena, seed: maphash.MakeSeed(), tables: make([]hashTable, hashPartitionCount)}
 	c.ordered = orderedIndex{items: &c.arena}
 	c.ordered.root = c.ordered.newNode(0)
 	first := c.allocate(&c.values, c.allocateSlot(), nil, keyState{})

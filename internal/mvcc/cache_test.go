@@ -16,7 +16,7 @@ func TestIndexesGrowAndShrink(t *testing.T) {
 	for index := range ascending {
 		ascending[index] = index
 	}
-	c := newCache(maxBlockSize)
+	c := newCache(maxBlockSize, maxHashPartitionCount)
 	for _, orders := range [][2][]int{{ascending, random.Perm(keyCount)}, {random.Perm(keyCount), ascending}} {
 		for _, index := range orders[0] {
 			position := c.ordered.seek(makeQueueKey(index))
@@ -38,7 +38,7 @@ func TestIndexesGrowAndShrink(t *testing.T) {
 }
 
 func TestEmptyLeafMovesWithinItsPool(t *testing.T) {
-	c := newCache(maxBlockSize)
+	c := newCache(maxBlockSize, maxHashPartitionCount)
 	for index := range 10_000 {
 		position := c.ordered.seek(formatKey(index))
 		c.insert(&position, formatKey(index), keyState{}, statusClean, false)

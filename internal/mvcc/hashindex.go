@@ -7,15 +7,17 @@ import (
 
 const (
 	// The index is partitioned so that resizing one table does not stall the loop.
-	hashPartitionBits = 8
-	minHashTableSize  = 8
+	// A small budget has fewer partitions, which would take 8 KiB in each of its stores.
+	maxHashPartitionCount  = 256
+	budgetPerHashPartition = 2 << 20
+	minHashTableSize       = 8
 )
 
 // hashIndex maps keys to item addresses. Its random seed affects no result.
 type hashIndex struct {
 	items  *arena
 	seed   maphash.Seed
-	tables [1 << hashPartitionBits]hashTable
+	tables []hashTable
 
 	prefetchSum uint32 // Never read. It keeps the compiler from removing the loads of prefetch.
 }
@@ -34,7 +36,7 @@ type hashEntry struct {
 
 func (h *hashIndex) locate(key []byte) (*hashTable, uint32) {
 	hash := maphash.Bytes(h.seed, key)
-	return &h.tables[hash>>(64-hashPartitionBits)], uint32(hash)
+	return &h.tables[hash>>32*uint64(len(h.tables))>>32], uint32(hash)
 }
 
 // find returns the item of key, or nil.

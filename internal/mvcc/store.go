@@ -82,7 +82,7 @@ func newStore(space engine.Space, budget *Budget) *Store {
 		space:             space,
 		budget:            budget,
 		cleanup:           cleanupSchedule{cachedTS: never, storedTS: never},
-		cache:             newCache(budget.segmentSize),
+		cache:             newCache(budget.segmentSize, int(min(1+budget.limit/budgetPerHashPartition, maxHashPartitionCount))),
 		undo:              newUndoLog(space, budget.blockSize),
 		primaryOutcomes:   newOutcomeTable(space, primaryOutcomePrefix, budget.blockSize),
 		secondaryOutcomes: newOutcomeTable(space, secondaryOutcomePrefix, budget.blockSize),
