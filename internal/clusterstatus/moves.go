@@ -26,10 +26,7 @@ func (d diagnoser) diagnoseDrain(group *wire.GroupStatus) diagnosis {
 			drainingIDs = append(drainingIDs, nodeID)
 		}
 	}
-	isTarget := func(node *wire.NodeStatus) bool {
-		return node.State == wire.NodeState_ACTIVE && getPlacementHealth(node) == placement.Live && !slices.Contains(group.NodeIds, node.Id)
-	}
-	if len(drainingIDs) == 0 || slices.ContainsFunc(d.status.Nodes, isTarget) || placement.CanShrink(len(group.NodeIds)) {
+	if len(drainingIDs) == 0 || !d.isDrainBlocked[group.Group] {
 		return diagnosis{}
 	}
 	return diagnosis{

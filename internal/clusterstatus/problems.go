@@ -24,6 +24,7 @@ type diagnosis struct{ condition, action string }
 // listProblems returns the problems of groups without a leader, of nodes, and of other groups.
 func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wire.Problem {
 	d := diagnoser{clusterMap: clusterMap, status: status, isLive: make(map[uint32]bool), targetCount: countTargets(status.Nodes)}
+	d.isDrainBlocked = placement.FindBlockedDrains(clusterMap, ObserveCluster(status))
 	var nodeProblems []*wire.Problem
 	for _, node := range status.Nodes {
 		if d.isLive[node.Id] = node.Live; node.Version.GetIsIncompatible() {
@@ -94,10 +95,11 @@ func diagnoseGroups(groups []*wire.GroupStatus, diagnose func(*wire.GroupStatus)
 }
 
 type diagnoser struct {
-	status      *wire.ClusterStatus
-	clusterMap  *wire.ClusterMap
-	isLive      map[uint32]bool
-	targetCount int
+	isDrainBlocked []bool // Indexed by group.
+	status         *wire.ClusterStatus
+	clusterMap     *wire.ClusterMap
+	isLive         map[uint32]bool
+	targetCount    int
 }
 
 func diagnoseViolations(group *wire.GroupStatus) diagnosis {

@@ -6,11 +6,27 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// getPlacementHealth returns what the status shows of the metadata leader's judgement of node.
+// ObserveCluster returns the input for placement that status shows. Each node that is down counts as dead.
+func ObserveCluster(status *wire.ClusterStatus) placement.Observation {
+	nodesByID := make(map[uint32]*wire.NodeStatus, len(status.Nodes))
+	for _, node := range status.Nodes {
+		nodesByID[node.Id] = node
+	}
+	observation := placement.Observation{
+		GetHealth: func(nodeID uint32) placement.Health { return getPlacementHealth(nodesByID[nodeID]) },
+		GetDisk:   func(nodeID uint32) *wire.DiskSpace { return nodesByID[nodeID].GetDisk() },
+	}
+	for _, group := range ListGroups(status) {
+		observation.Leaders, observation.Replicas = append(observation.Leaders, GetLeader(group)), append(observation.Replicas, group.Replicas)
+	}
+	return observation
+}
+
+// getPlacementHealth takes nil for a removed node.
 func getPlacementHealth(node *wire.NodeStatus) placement.Health {
 	switch {
-	case !node.Live:
-		return placement.Suspect
+	case !node.GetLive():
+		return placement.Dead
 	case diskspace.GetLevel(node.Disk) >= diskspace.Full:
 		return placement.DiskFull
 	}
@@ -22,16 +38,8 @@ func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	if !status.Ready {
 		return
 	}
-	health := make(map[uint32]placement.Health, len(status.Nodes))
-	for _, node := range status.Nodes {
-		if health[node.Id] = getPlacementHealth(node); !node.Live {
-			health[node.Id] = placement.Dead // All groups are ready, so it has no replica: the leader has replaced it, or will do the same moves then.
-		}
-	}
-	observation := placement.Observation{GetHealth: func(nodeID uint32) placement.Health { return health[nodeID] }}
-	for _, group := range ListGroups(status) {
-		observation.Leaders = append(observation.Leaders, GetLeader(group))
-	}
+	// All groups are ready, so a node that is down has no replica: the leader has replaced it, or will do the same moves then.
+	observation := ObserveCluster(status)
 	for group, assigned := range placement.Rebalance(clusterMap, observation, 1).GetGroups() {
 		if !placement.IsSettled(assigned.NodeIds, observation.Leaders[group]) {
 			status.Ready = false

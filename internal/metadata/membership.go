@@ -156,12 +156,11 @@ func (l *leader) excludeTargets(nodeIDs []uint32) {
 }
 
 func (l *leader) rebalance() {
-	observation := placement.Observation{GetHealth: l.getHealth}
-	groups := clusterstatus.ListGroups(l.getStatus())
-	l.trackStalls(groups, l.config.Settings.ReportInterval)
-	for _, group := range groups {
-		groupLeader := clusterstatus.GetLeader(group)
-		observation.Leaders = append(observation.Leaders, groupLeader)
+	status := l.getStatus()
+	l.trackStalls(clusterstatus.ListGroups(status), l.config.Settings.ReportInterval)
+	observation := clusterstatus.ObserveCluster(status)
+	observation.GetHealth = l.getHealth
+	for _, groupLeader := range observation.Leaders {
 		l.excludeTargets(groupLeader.GetStalledNodeIds())
 	}
 	next := placement.Rebalance(l.latestMap, observation, maxMoves)

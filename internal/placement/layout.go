@@ -12,7 +12,8 @@ import (
 type layout struct {
 	nodes       []*node // Indexed by node ID - 1.
 	groups      []*group
-	usableCount int // The active nodes, after LimitNodeCount.
+	usableCount int   // The active nodes, after LimitNodeCount.
+	shardSize   int64 // The result of estimateShardSize.
 	// toleratedConflicts lets two replicas share a zone or a host if there are too few to separate those of a shard.
 	toleratedConflicts conflicts
 }
@@ -30,24 +31,30 @@ type node struct {
 	isFull     bool // Below its disk reserve.
 	// Of shards only: the metadata group has little data, and must not displace a shard.
 	replicaCount, leaderCount int
+	incomingCount             int             // The part of replicaCount that disk does not include yet.
+	disk                      *wire.DiskSpace // nil unless the node is live and its disk has a limit.
 }
 
 type group struct {
-	id      keyspace.GroupID
-	members []*node // The first is the preferred leader.
+	id             keyspace.GroupID
+	members        []*node  // The first is the preferred leader.
+	storingNodeIDs []uint32 // The result of listStoringNodes.
 }
 
-func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health) *layout {
+func newLayout(clusterMap *wire.ClusterMap, observation Observation) *layout {
 	l := new(layout)
 	var activeNodes, remainingNodes []*wire.Node
 	zones, hosts := make(map[string]*domain), make(map[string]*domain)
 	usableZones, usableHosts := make(map[*domain]bool), make(map[*domain]bool)
 	for _, entry := range clusterMap.Nodes {
-		health, isActive := getHealth(entry.Id), entry.State == wire.NodeState_ACTIVE
+		health, isActive := observation.GetHealth(entry.Id), entry.State == wire.NodeState_ACTIVE
 		n := &node{
 			id: entry.Id, zone: getDomain(zones, entry.Zone), host: getDomain(hosts, getHost(entry)),
 			isTarget: isActive && health == Live, isLeaving: !isActive || health == Dead, isActive: isActive, isFull: health == DiskFull,
 			isLive: health == Live || health == FailedTarget || health == DiskFull,
+		}
+		if observation.GetDisk != nil {
+			n.disk = observation.GetDisk(entry.Id)
 		}
 		if isActive {
 			activeNodes = append(activeNodes, entry)
@@ -61,6 +68,9 @@ func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health
 	// To the status of an earlier release, a smaller metadata group would never be ready.
 	if l.usableCount = len(activeNodes); clusterversion.GetActive(clusterMap) >= clusterversion.Version5 {
 		l.usableCount = LimitNodeCount(LimitNodeCount(l.usableCount, activeNodes), remainingNodes)
+		if len(remainingNodes) <= shardReplicaCount { // With 2 dead members of 5, the metadata group would tolerate no failure.
+			l.usableCount = min(l.usableCount, shardReplicaCount)
+		}
 	}
 	for index, domainCount := range []int{len(usableZones), len(usableHosts)} {
 		if domainCount < shardReplicaCount {
@@ -69,11 +79,15 @@ func newLayout(clusterMap *wire.ClusterMap, getHealth func(nodeID uint32) Health
 	}
 	for id, placement := range clusterMap.Groups {
 		g := &group{id: keyspace.GroupID(id)}
+		if id < len(observation.Replicas) {
+			g.storingNodeIDs = listStoringNodes(observation.Replicas[id])
+		}
 		for _, nodeID := range placement.NodeIds {
 			g.addMember(l.nodes[nodeID-1])
 		}
 		l.groups = append(l.groups, g)
 	}
+	l.shardSize = l.estimateShardSize()
 	return l
 }
 
@@ -121,7 +135,7 @@ func (l *layout) chooseNode(g *group, excluded *node) *node {
 	var bestCost [6]int
 	for offset := range l.nodes {
 		candidate := l.nodes[(start+offset)%len(l.nodes)]
-		if !candidate.isTarget || slices.Contains(g.members, candidate) {
+		if !candidate.isTarget || slices.Contains(g.members, candidate) || !l.hasRoomFor(g, candidate, excluded) {
 			continue
 		}
 		shared := l.countConflicts(g, candidate, excluded)
@@ -155,6 +169,9 @@ func (g *group) addCounts(delta int) {
 		member.replicaCount += delta
 		member.host.replicaCount += delta
 		member.zone.replicaCount += delta
+		if !slices.Contains(g.storingNodeIDs, member.id) {
+			member.incomingCount += delta
+		}
 	}
 }
 

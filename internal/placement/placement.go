@@ -68,7 +68,7 @@ func CreateMap(clusterID string, nodes []*wire.Node, shardCount int) *wire.Clust
 		clusterMap.Groups[group] = new(wire.Placement)
 	}
 	SetReplicationFactor(clusterMap)
-	l := newLayout(clusterMap, func(uint32) Health { return Live })
+	l := newLayout(clusterMap, Observation{GetHealth: func(uint32) Health { return Live }})
 	// The first round places all preferred leaders, so that they are even by themselves.
 	for range GetReplicaCount(1, len(nodes)) {
 		for _, shard := range l.groups[1:] {

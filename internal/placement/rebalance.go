@@ -23,8 +23,12 @@ const (
 // Observation is what the reports say about a cluster.
 type Observation struct {
 	GetHealth func(nodeID uint32) Health
+	// GetDisk may be nil. It returns the latest disk space of a node, or nil if it is down.
+	GetDisk func(nodeID uint32) *wire.DiskSpace
 	// Leaders holds the status of each group's serving leader, or nil if it has none.
 	Leaders []*wire.ReplicaStatus
+	// Replicas may be nil. It holds the replicas of each group, from the same reports as GetDisk.
+	Replicas [][]*wire.ReplicaStatus
 }
 
 // IsSettled reports whether the Raft configuration of leader, which may be nil, is nodeIDs.
@@ -36,7 +40,7 @@ func IsSettled(nodeIDs []uint32, leader *wire.ReplicaStatus) bool {
 // is nothing to change now. A group moves one replica at a time, and only while it has a leader. No
 // move starts while maxMoves groups are making progress with one.
 func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves int) *wire.ClusterMap {
-	l := newLayout(clusterMap, observation.GetHealth)
+	l := newLayout(clusterMap, observation)
 	var settled []*group
 	isChanged := false
 	for id, leader := range observation.Leaders {
@@ -73,8 +77,19 @@ func Rebalance(clusterMap *wire.ClusterMap, observation Observation, maxMoves in
 	return next
 }
 
-// CanShrink reports whether a group of memberCount nodes may lose one without a replacement.
-func CanShrink(memberCount int) bool { return memberCount > shardReplicaCount }
+// FindBlockedDrains reports for each group whether it has a draining member that it can neither drop nor replace.
+func FindBlockedDrains(clusterMap *wire.ClusterMap, observation Observation) []bool {
+	l := newLayout(clusterMap, observation)
+	isBlocked := make([]bool, len(l.groups))
+	for id, g := range l.groups {
+		index := slices.IndexFunc(g.members, func(member *node) bool { return !member.isActive })
+		isBlocked[id] = index >= 0 && !canShrink(len(g.members)) && l.chooseNode(g, g.members[index]) == nil
+	}
+	return isBlocked
+}
+
+// canShrink reports whether a group of memberCount nodes may lose one without a replacement.
+func canShrink(memberCount int) bool { return memberCount > shardReplicaCount }
 
 // findFailedTarget returns a member that is leaving or has stalled before it has become a voter, or nil.
 func (g *group) findFailedTarget(leader *wire.ReplicaStatus) *node {
@@ -98,7 +113,7 @@ func (l *layout) redirectMove(g *group, leader *wire.ReplicaStatus) bool {
 		g.replaceMember(source, target)
 	case source.isActive && len(leader.VoterNodeIds) < shardReplicaCount:
 		return false // It may have been promoted since the report, and the group must not lose a voter.
-	case !source.isLeaving && !CanShrink(len(g.members)):
+	case !source.isLeaving && !canShrink(len(g.members)):
 		return false // The copy may yet resume, and the group has no other.
 	default:
 		l.restoreVoters(g, leader)
@@ -118,7 +133,7 @@ func (l *layout) cancelUnsafeRemoval(g *group, leader *wire.ReplicaStatus) bool 
 			liveCount++
 		}
 	}
-	if len(leader.VoterNodeIds) == len(g.members) || !CanShrink(len(g.members)) || liveCount > len(g.members)/2 {
+	if len(leader.VoterNodeIds) == len(g.members) || !canShrink(len(g.members)) || liveCount > len(g.members)/2 {
 		return false // With 3 members, a leader has two live ones among its 4 voters.
 	}
 	l.restoreVoters(g, leader)
@@ -155,7 +170,7 @@ func (l *layout) repairMembers(g *group) bool {
 		g.addMember(target) // source may be alive after all, and the group must not lose a replica.
 	case target != nil:
 		g.replaceMember(source, target)
-	case CanShrink(len(g.members)) && slices.ContainsFunc(g.members, func(member *node) bool { return !member.isActive }):
+	case canShrink(len(g.members)) && slices.ContainsFunc(g.members, func(member *node) bool { return !member.isActive }):
 		l.shrink(g) // replicaCount counts the active nodes that are down, for which a drain must not wait.
 	default:
 		return false

@@ -149,7 +149,7 @@ func (v *Volume) measureSpace(mayWalk bool) error {
 		logBytes = int64((*getLogSize)())
 	}
 	space.ReserveBytes, v.ballastTarget = diskspace.ComputeReserve(v.storedBytes.Load(), logBytes)
-	space.DamagedBytes = v.damagedBytes
+	space.DamagedBytes, space.DataBytes = v.damagedBytes, max(v.storedBytes.Load()-logBytes, 0)
 	v.space.Store(space)
 	return nil
 }

@@ -235,7 +235,9 @@ type DiskSpace struct {
 	// Below this many free bytes, the node's shards refuse transactions that add data.
 	ReserveBytes int64 `protobuf:"varint,3,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	// The size of the damaged stores that the node has moved aside. Only the status shows it.
-	DamagedBytes  int64 `protobuf:"varint,4,opt,name=damaged_bytes,json=damagedBytes,proto3" json:"damaged_bytes,omitempty"`
+	DamagedBytes int64 `protobuf:"varint,4,opt,name=damaged_bytes,json=damagedBytes,proto3" json:"damaged_bytes,omitempty"`
+	// The size of the node's files without its log, or 0 if its release does not report it.
+	DataBytes     int64 `protobuf:"varint,5,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *DiskSpace) GetReserveBytes() int64 {
 func (x *DiskSpace) GetDamagedBytes() int64 {
 	if x != nil {
 		return x.DamagedBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetDataBytes() int64 {
+	if x != nil {
+		return x.DataBytes
 	}
 	return 0
 }
@@ -460,14 +469,16 @@ const file_wire_health_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.primakv.wire.DelayCauseR\x05cause\x12\x19\n" +
 	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\"\n" +
 	"\rpeer_delay_us\x18\x04 \x01(\x04R\vpeerDelayUs\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\x95\x01\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xb4\x01\n" +
 	"\tDiskSpace\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x03R\n" +
 	"totalBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12#\n" +
 	"\rreserve_bytes\x18\x03 \x01(\x03R\freserveBytes\x12#\n" +
-	"\rdamaged_bytes\x18\x04 \x01(\x03R\fdamagedBytes\"\x8d\x04\n" +
+	"\rdamaged_bytes\x18\x04 \x01(\x03R\fdamagedBytes\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x05 \x01(\x03R\tdataBytes\"\x8d\x04\n" +
 	"\vHealthProbe\x12\x1f\n" +
 	"\vis_response\x18\x01 \x01(\bR\n" +
 	"isResponse\x12\x1c\n" +

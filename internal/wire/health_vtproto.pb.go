@@ -51,6 +51,7 @@ func (m *DiskSpace) CloneVT() *DiskSpace {
 	r.FreeBytes = m.FreeBytes
 	r.ReserveBytes = m.ReserveBytes
 	r.DamagedBytes = m.DamagedBytes
+	r.DataBytes = m.DataBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -184,6 +185,11 @@ func (m *DiskSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DataBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.DamagedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedBytes))
@@ -416,6 +422,9 @@ func (m *DiskSpace) SizeVT() (n int) {
 	}
 	if m.DamagedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DamagedBytes))
+	}
+	if m.DataBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DataBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -735,6 +744,25 @@ func (m *DiskSpace) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DamagedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataBytes", wireType)
+			}
+			m.DataBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1395,6 +1423,25 @@ func (m *DiskSpace) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DamagedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataBytes", wireType)
+			}
+			m.DataBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
