@@ -13,4 +13,8 @@ The barrier's write and both verifications have the 2 minutes of the other unmea
 
 **Cost.** One read per run. If the cluster fails after that read, a run still waits for those 2 minutes, and for up to 10 in `load` and in the wait for other generators.
 
+**Later fix.** That wait also ignored an explicit `--timeout`. With that flag, the command now repeats the read each second outside the measured time, and ends the run if it times out. The measured time is exempt, because
+failover runs measure outages. Without the flag the longer waits remain, so that an overloaded cluster costs no result; `bench load` has no such flag.
+`TestBenchEndsAtItsTimeoutAfterAnOutageDuringTheRun` failed because the command was still running after 90 s.
+
 **Test.** `TestBenchFailsWithoutAMetadataLeader` in `test/e2e` covers the first read. The timeouts of 2 minutes have no test.
