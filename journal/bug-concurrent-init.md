@@ -12,7 +12,7 @@ the surplus nodes, so that two commands cannot choose disjoint nodes. After a co
 **Failed attempts.** The first version activated the first node that it had found, although the map sorts its nodes. It failed the first trial on real
 processes.
 
-**Cost and limits.** A prepared node whose first node is lost must be emptied. A command that starts during another's activation takes it for an interrupted
+**Cost and limits.** A prepared node whose first node is lost had to be emptied, until a [later fix](bug-prepared-node-waits-for-a-lost-node.md). A command that starts during another's activation takes it for an interrupted
 one, and also exits with 0.
 
 **Tests.** `TestEveryInterleavingOfTwoInitsCreatesAtMostOneWorkingCluster` and `TestPreparationStaysWhileItsFirstNodeIsDown` in `internal/node`;

@@ -20,6 +20,9 @@ func (n *Node) handlePrepare(call rpc.Call, clusterMap *wire.ClusterMap) {
 		return
 	}
 	n.releasePreparation(clusterMap.ClusterId, func(failure *wire.Error) {
+		if failure == nil {
+			n.joiner.preparedAt = n.loop.Now()
+		}
 		switch self := placement.FindAddress(clusterMap, n.config.Address); {
 		case failure != nil:
 			call.Fail(failure)
@@ -47,8 +50,8 @@ func (n *Node) replyAfterSave(call rpc.Call, phase wire.InitPhase, nodeID uint32
 }
 
 // releasePreparation passes nil to done if the node may now replace its identity with one of clusterID: it belongs to
-// no cluster, and any other cluster that it is prepared for can never be activated. The first node of that
-// cluster decides, because init activates it first.
+// no cluster, and any other cluster that it is prepared for can never be activated, or is abandoned. The first node of that
+// cluster decides if it answers, because init activates it first.
 func (n *Node) releasePreparation(clusterID string, done func(*wire.Error)) {
 	prepared := n.identity.record.ClusterMap
 	switch {
@@ -57,12 +60,11 @@ func (n *Node) releasePreparation(clusterID string, done func(*wire.Error)) {
 	case prepared == nil || prepared.ClusterId == clusterID || prepared.Nodes[0].Address == n.config.Address:
 		done(nil)
 	default:
-		cancel := &wire.AdminRequest_CancelPreparation{CancelPreparation: &wire.CancelPreparationRequest{ClusterId: prepared.ClusterId}}
-		n.router.CallNode(prepared.Nodes[0].Address, newAdminRequest(&wire.AdminRequest{Body: cancel}), joinTimeout, func(response *wire.Response) {
+		n.cancelPreparation(prepared, func(failure *wire.Error) {
 			switch {
-			case response.Error != nil:
-				done(rpc.Errorf(wire.ErrorCode_CONFLICT, "the node is prepared for cluster %s, which node %s may have activated: %s; start that node, or empty this one's data directory",
-					prepared.ClusterId, prepared.Nodes[0].Address, response.Error.Message))
+			case failure != nil:
+				done(rpc.Errorf(wire.ErrorCode_CONFLICT, "the node is prepared for cluster %s, which node %s may have activated: %s; start that cluster's nodes, or empty this one's data directory",
+					prepared.ClusterId, prepared.Nodes[0].Address, failure.Message))
 			case n.canJoin() && n.identity.record.ClusterMap.GetClusterId() == prepared.ClusterId:
 				done(nil)
 			default:
@@ -70,6 +72,24 @@ func (n *Node) releasePreparation(clusterID string, done func(*wire.Error)) {
 			}
 		})
 	}
+}
+
+// cancelPreparation passes nil to done if the first node of prepared has cancelled it, or is lost before the cluster has served.
+func (n *Node) cancelPreparation(prepared *wire.ClusterMap, done func(*wire.Error)) {
+	cancel := &wire.AdminRequest_CancelPreparation{CancelPreparation: &wire.CancelPreparationRequest{ClusterId: prepared.ClusterId}}
+	n.router.CallNode(prepared.Nodes[0].Address, newAdminRequest(&wire.AdminRequest{Body: cancel}), joinTimeout, func(response *wire.Response) {
+		failure := response.Error
+		if failure.GetCode() != wire.ErrorCode_UNAVAILABLE {
+			done(failure)
+			return
+		}
+		n.checkInitAbandoned(prepared, func(isAbandoned bool) {
+			if isAbandoned {
+				failure = nil
+			}
+			done(failure)
+		})
+	})
 }
 
 // handleCancelPreparation answers once the node can never be activated in clusterID.

@@ -31,6 +31,7 @@ type joiner struct {
 	// announcedClusterIDs holds the clusters of all announcers so far.
 	announcedClusterIDs []string
 	firstPollAt         time.Duration
+	preparedAt          time.Duration // Of the latest preparation in this process.
 	pollCount           int
 	isJoining           bool       // An attempt to join is in progress.
 	lastWarning         string     // Why the latest attempt failed.

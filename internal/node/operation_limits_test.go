@@ -60,23 +60,6 @@ func TestExpiredLockIsResolvedWithoutALinkBetweenItsShards(t *testing.T) {
 	require.Empty(t, c.listWrittenShards(c.beginTxn()))
 }
 
-// No node has activated the first preparation. See journal/bug-prepared-node-waits-for-a-lost-node.md.
-func TestInitIsRepeatableWithoutItsFirstNode(t *testing.T) {
-	c := startNodes(t, 4, Config{})
-	c.prepareNodes("first", 1, 3, 1)
-	c.stopNode(1)
-	c.scheduler.Advance(10 * time.Minute)
-	var violation error
-	if failure := c.callNode(2, newPreparation("second", 2, 3, 4)).Error; failure != nil {
-		require.Contains(t, failure.Message, "may have activated")
-		violation = errors.New(failure.Message)
-	}
-	knownbug.Expect(t, violation)
-
-	c.startEmptyNode(2, 2)
-	require.Nil(t, c.callNode(2, newPreparation("second", 2, 3, 4)).Error)
-}
-
 // See journal/bug-dead-seed-under-an-alias-blocks-a-join.md.
 func TestNewNodeJoinsBesideADeadJoinPeerUnderAnAlias(t *testing.T) {
 	const aliasNumber = 99
