@@ -7,5 +7,7 @@
   - Abandoning the term once a plain majority has answered. It covers every case of one configuration, but a recovery quorum with one slow voter would never converge.
   - Stamping the response itself as empty. Rejoins and the confirmation of votes read the same response.
 - Remaining, from reading only: a candidate with an outdated configuration, in which no quorum answers, adopts a later one from a rejected pre-vote or a catch-up only after the 64 timeouts. That needs the loss of a voter between its pre-vote and its vote, during or after a move.
+  A later attempt did not reproduce that delay (`TestOverdueCandidateInAnOutdatedConfigurationDelaysNoElection`, which passes without a fix). If a voter of the later configuration knows of it, that voter campaigns, and either wins or passes its commit index
+  to a candidate with a longer log. If only the removed replica knows, it and a quorum of the later configuration answer the probes, which is a quorum of the earlier one. The test covers one removal, not a candidate that is several changes behind.
 - Cost: none measured.
 - Test: `TestOverdueCandidateCountsANodeWithoutAReplicaAsEmpty`. The earlier incarnation has no test of its own.

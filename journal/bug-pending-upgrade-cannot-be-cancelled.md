@@ -6,4 +6,10 @@
 
 **Cause.** The other nodes have recorded the version in `FORMAT`. Cancelling would lower it again, and need attempt numbers against stale reports.
 
-**Tests.** `TestPendingUpgradeEndsAfterARollback` is an expected failure. No fix was attempted in this release.
+**Tests.** `TestPendingUpgradeEndsAfterARollback` is an expected failure.
+
+**Examined, and not built.**
+
+- Clearing the pending version alone would pass that test, but the other directories would still refuse the previous release, while the status showed no finalization.
+- Lowering `FORMAT` too needs a guard against a delayed report of the raised directory, which would let a second attempt finish while that node can still be rolled back.
+- An automatic cancellation contradicts the manual of the previous release, by which the finalization completes once every node has the new binary. An explicit one is a new command.

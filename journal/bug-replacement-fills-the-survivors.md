@@ -1,0 +1,18 @@
+# The replacement of a dead node filled the surviving disks
+
+**Found by** an independent tester (a model) of the operator's tools, as a lead.
+
+**Symptom.** Four nodes had disks that held three quarters of the shards above their reserve, but not all. `--replace-after` after the death of one, every survivor was below its reserve, and all shards refused new data.
+
+**Cause.** Placement chose any target that was above its reserve before a round of up to 8 copies. The sender of a snapshot checks only that it fits.
+
+**Fix.** A node reports the size of its files without the log. Placement takes the mean size of a shard replica from that, and chooses a target only if it stays above its reserve with all
+its unfinished copies and a log at its limit. Drains and rebalancing follow the same rule, and `status` asks placement whether a drain is blocked.
+If a remaining member of the shard is itself that full, the shard is limited anyway, and the copy has priority as before. So a full cluster still rebuilds a node of equal size.
+
+**Failed attempt.** A copy first counted as finished once its leader reported the promotion. The target's last report could be older, so the next round still overshot. Now the target's own report decides.
+
+**Cost.** The shards that fit nowhere keep two replicas until space or a node is added. The size is a mean, so a shard far above it can still take its target below the reserve.
+Nodes of the previous release report no size, and without any size the old rule applies.
+
+**Tests.** `TestReplacementLeavesEachSurvivorAboveItsReserve` failed with `node 1 has 16 replicas`. `TestStatusNamesADrainThatFitsNoDisk` fails without the rule too. Both simulate the disk sizes.
