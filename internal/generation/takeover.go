@@ -91,8 +91,10 @@ func (r *Run) resolveRevokedRun(request *wire.FreezeRequest) {
 		return !hasPromise && found.GetReport().GetProcessId() != process.ProcessId
 	}
 	switch {
-	case r.newestMap.Generation > generation, slices.ContainsFunc(request.Survivors, isSuperseded):
+	case r.newestMap.Generation > generation:
 		r.finish(fmt.Errorf("another run has superseded generation %d", generation))
+	case slices.ContainsFunc(request.Survivors, isSuperseded):
+		r.finish(fmt.Errorf("%w than %d", ErrLaterPromise, generation))
 	case r.newestMap.Generation == generation && r.newestMap.PendingRecovery == nil:
 		r.finish(nil)
 	case r.newestMap.Generation == generation:

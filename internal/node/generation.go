@@ -20,7 +20,8 @@ type recoveryParticipant struct {
 	isStarting bool
 	// frozenLogs is the latest answer to a FreezeRequest.
 	frozenLogs []*wire.ReplicaLog
-	watched    *watchedRun // nil unless this node may have to take over a run.
+	// watchedRuns holds, by run ID, the runs that this node may have to take over.
+	watchedRuns map[uint64]*watchedRun
 }
 
 func (p *recoveryParticipant) refuseRun(promise *wire.GenerationPromise) {
@@ -122,9 +123,8 @@ func (n *Node) handleFreeze(call rpc.Call, host *multiraft.Host, request *wire.F
 
 // handleWithdraw leaves the node frozen if it has another promise, whose run may have started its generation elsewhere.
 func (n *Node) handleWithdraw(call rpc.Call, host *multiraft.Host, promise *wire.GenerationPromise) {
-	if n.participant.refuseRun(promise); n.participant.isWatching(promise) {
-		n.participant.watched = nil
-	}
+	n.participant.refuseRun(promise)
+	delete(n.participant.watchedRuns, promise.RunId)
 	remaining := slices.DeleteFunc(slices.Clone(n.identity.record.Promises), func(other *wire.GenerationPromise) bool { return proto.Equal(other, promise) })
 	if len(remaining) == 0 {
 		host.Unfreeze()

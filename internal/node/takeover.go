@@ -11,37 +11,41 @@ import (
 // runWatchInterval is the unit in which the silence of a run is counted, so that a pause of this node counts only once.
 const runWatchInterval = time.Second
 
-// watchedRun is the latest run of `primakv recover` that has frozen this process.
+// watchedRun is a run of `primakv recover` that has frozen this process.
 type watchedRun struct {
 	request *wire.FreezeRequest
 	silence time.Duration
 }
 
-// watchRun replaces the watched run with that of request, if that allows a takeover.
+// watchRun does nothing unless request allows a takeover. Earlier runs stay watched, because their promises outlast the withdrawal of this one.
 func (n *Node) watchRun(request *wire.FreezeRequest) {
-	if n.participant.watched = nil; len(request.Survivors) > 0 {
-		n.participant.watched = &watchedRun{request: request}
-		n.scheduleRunCheck(n.participant.watched)
+	if len(request.Survivors) == 0 {
+		return
 	}
-}
-
-func (p *recoveryParticipant) isWatching(promise *wire.GenerationPromise) bool {
-	return p.watched != nil && p.watched.request.Promise.RunId == promise.RunId
+	if n.participant.watchedRuns == nil {
+		n.participant.watchedRuns = map[uint64]*watchedRun{}
+	}
+	run := &watchedRun{request: request}
+	n.participant.watchedRuns[request.Promise.RunId] = run
+	n.scheduleRunCheck(run)
 }
 
 func (p *recoveryParticipant) postponeTakeover(promise *wire.GenerationPromise) {
-	if p.isWatching(promise) {
-		p.watched.silence = 0
+	if run := p.watchedRuns[promise.RunId]; run != nil {
+		run.silence = 0
 	}
 }
 
 func (n *Node) scheduleRunCheck(run *watchedRun) {
 	n.loop.After(runWatchInterval, func() {
 		run.silence += runWatchInterval
-		switch promises := []*wire.GenerationPromise{run.request.Promise}; {
-		case n.participant.watched != run:
-		case !generation.IsAwaitedBy(n.ClusterMap(), promises):
-			n.participant.watched = nil
+		switch promise := run.request.Promise; {
+		case n.participant.watchedRuns[promise.RunId] != run:
+		case !generation.IsAwaitedBy(n.ClusterMap(), []*wire.GenerationPromise{promise}):
+			delete(n.participant.watchedRuns, promise.RunId)
+		case n.getLatestPromise().GetGeneration() > promise.Generation: // That run must end first.
+			run.silence = 0
+			n.scheduleRunCheck(run)
 		case run.silence < generation.GetTakeoverTimeout(run.request, n.identity.record.NodeId):
 			n.scheduleRunCheck(run)
 		default:
@@ -59,7 +63,7 @@ func (n *Node) takeOverRun(run *watchedRun) {
 		} else {
 			logger.Warn("the interrupted recovery has ended", "is_completed", result.Generation != 0)
 		}
-		if run.silence = 0; errors.Is(err, generation.ErrNodeUnavailable) {
+		if run.silence = 0; errors.Is(err, generation.ErrNodeUnavailable) || errors.Is(err, generation.ErrLaterPromise) {
 			n.scheduleRunCheck(run)
 		}
 	})
