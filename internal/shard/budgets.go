@@ -23,12 +23,14 @@ type Budgets struct {
 }
 
 // NewBudgets gives limit bytes each to small locks, large locks, preloads and waiting requests, twice as many to watches,
-// and half as many each to registered reads and to reads that wait for a quorum.
+// half as many to registered reads, and three quarters as many to reads that wait for a quorum.
 func NewBudgets(limit int64) *Budgets {
 	b := &Budgets{limit: limit, locks: locktable.NewBudget(limit), preloadSlots: preloadSemaphore{freeCount: int(max(limit/maxPreloadSize, 1))}}
 	b.watches = watch.NewBudget(2 * limit)
 	b.registeredReads = readregistry.NewBudget(limit / 2)
-	b.waiters.limits = [waiterClassCount]int64{smallWaiters: limit / 2, unconfirmedReads: limit / 2, largeLockWaiters: limit / 4, otherLargeWaiters: limit / 4}
+	b.waiters.limits = [waiterClassCount]int64{
+		smallWaiters: limit / 2, unconfirmedReads: limit / 2, largeLockWaiters: limit / 4, largeUnconfirmedReads: limit / 4, otherLargeWaiters: limit / 4,
+	}
 	return b
 }
 

@@ -17,7 +17,7 @@ const readPollInterval = time.Millisecond
 func (l *leader) waitForConfirmation(r request) {
 	if waiters := &l.waiters[awaitsConfirmation]; len(*waiters)+len(l.waiters[awaitsReadCapacity]) >= maxWaiterCount {
 		l.refuseAsOverloaded(r, "reads that wait for a quorum")
-	} else if l.chargeWaiter(&r, unconfirmedReads, otherLargeWaiters) {
+	} else if l.chargeWaiter(&r, unconfirmedReads, largeUnconfirmedReads) {
 		l.insertWaiter(waiters, len(*waiters), r)
 		l.config.Replica.ConfirmLeadership(l.confirmOldestRead)
 	}
@@ -46,10 +46,12 @@ func (l *leader) resumeConfirmedRead(r request) {
 	}
 }
 
+// pollConfirmedReads returns expired reads to their senders, because those of a stalled connection would keep the room of all others.
 func (l *leader) pollConfirmedReads() {
 	if !l.isCurrent() {
 		return
 	}
+	l.expireWaiters(&l.waiters[awaitsReadCapacity])
 	confirmed := l.waiters[awaitsReadCapacity]
 	l.waiters[awaitsReadCapacity] = nil
 	for _, r := range confirmed {

@@ -28,6 +28,7 @@ const (
 	smallWaiters     waiterClass = iota // Those whose bodies are not dropped above a limit.
 	unconfirmedReads                    // Those of them that wait for a confirmation. Every read does, so no lock may take their room.
 	largeLockWaiters
+	largeUnconfirmedReads
 	otherLargeWaiters
 	waiterClassCount
 )
@@ -115,7 +116,7 @@ func (l *leader) tryChargeWaiter(r *request, class waiterClass, size int) bool {
 	switch class {
 	case smallWaiters, unconfirmedReads: // The waiters of other shards must not cause the refusal of all of this one's.
 		hasRoom = hasRoom || account.usages[class]+int64(size) <= limit/int64(l.config.ShardCount)
-	case otherLargeWaiters: // A read of the disk needs its body, whatever its size, until its last step.
+	case largeUnconfirmedReads, otherLargeWaiters: // A read needs its body, whatever its size, until its last step.
 		hasRoom = usage < limit || r.charge.class == class
 	}
 	if hasRoom {
