@@ -67,7 +67,7 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_AddLoss{AddLoss: r.result.Loss}}, r.openAllShards)
 		return
 	}
-	if len(suspectShards) == 0 {
+	if len(suspectShards) == 0 && len(r.plan.ClusterMap.PendingRecovery.ConfirmedShards) == 0 {
 		r.openLosslessShards()
 		return
 	}

@@ -21,11 +21,21 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	}
 	r.plannedFromMap = r.newestMap
 	plan := r.planWithConfirmation(generation, r.confirmedNodeIDs)
+	if clusterversion.GetActive(plan.ClusterMap) >= clusterversion.Version5 {
+		plan.ClusterMap.PendingRecovery.ConfirmedShards = r.listConfirmedShards(plan)
+	}
 	r.result.LossyShards = mergeShards(plan.ClusterMap.PendingRecovery.LossyShards, plan.UnreadableShards)
 	if len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
 		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
 	}
 	return plan, cmp.Or(r.checkDiskSpace(plan), r.checkReleases())
+}
+
+// listConfirmedShards returns PendingRecovery.ConfirmedShards for plan.
+func (r *Run) listConfirmedShards(plan *Plan) []keyspace.GroupID {
+	unconfirmed := r.planWithConfirmation(plan.ClusterMap.Generation, nil)
+	shards := mergeShards(unconfirmed.ClusterMap.PendingRecovery.LossyShards, r.plannedFromMap.PendingRecovery.GetConfirmedShards())
+	return subtractShards(shards, plan.ClusterMap.PendingRecovery.LossyShards)
 }
 
 // checkReleases refuses a run that may have to record closed shards in the metadata group, which a leader of cluster version 4 cannot do.
@@ -84,14 +94,18 @@ func (r *Run) listUnconfirmedNodes(plan *Plan) (addresses []string) {
 }
 
 // listSuspectShards takes the shards whose loss the audit has proven. That refutes the confirmations on which their plans have
-// relied, so it returns the other shards that are lossless only with one of those.
+// relied, so it returns the other shards that are lossless only with one of those. The nodes that an interrupted run
+// has confirmed are unknown, and their replicas are trusted by now, so a proof refutes all confirmations of that run.
 func (r *Run) listSuspectShards(staleShards []keyspace.GroupID) []keyspace.GroupID {
 	lossyShards, unconfirmed, remainingIDs := r.plan.ClusterMap.PendingRecovery.LossyShards, r.planWithConfirmation(r.promise.Generation, nil), slices.Clone(r.confirmedNodeIDs)
+	var inheritedShards []keyspace.GroupID
 	for _, shard := range subtractShards(staleShards, lossyShards) {
+		inheritedShards = r.plannedFromMap.PendingRecovery.GetConfirmedShards()
 		refutedIDs := listAddedNodeIDs(unconfirmed.Groups[shard], r.plan.Groups[shard])
 		remainingIDs = slices.DeleteFunc(remainingIDs, func(nodeID uint32) bool { return slices.Contains(refutedIDs, nodeID) })
 	}
-	return subtractShards(r.planWithConfirmation(r.promise.Generation, remainingIDs).ClusterMap.PendingRecovery.LossyShards, mergeShards(lossyShards, staleShards))
+	replannedShards := r.planWithConfirmation(r.promise.Generation, remainingIDs).ClusterMap.PendingRecovery.LossyShards
+	return subtractShards(mergeShards(replannedShards, inheritedShards), mergeShards(lossyShards, staleShards))
 }
 
 // listAddedNodeIDs returns the nodes whose replicas are intact in confirmed, but not in unconfirmed.

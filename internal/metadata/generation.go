@@ -65,6 +65,7 @@ func (l *leader) updateRecovery(update *wire.RecoveryUpdate) *wire.Error {
 		l.editMap(func(next *wire.ClusterMap) {
 			next.PendingRecovery = next.PendingRecovery.CloneVT()
 			next.PendingRecovery.LossyShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.PendingRecovery.LossyShards, shards))))
+			next.PendingRecovery.ConfirmedShards = nil
 		})
 	case *wire.RecoveryUpdate_SkipShards:
 		if l.removeFromRestoreCheck(change.SkipShards.GetShards()...); !l.isRestoreChecked() {

@@ -10,6 +10,7 @@ import (
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -74,13 +75,16 @@ func TestRecoverCountsNoLogOfAnEarlierGeneration(t *testing.T) {
 	c.requireRefusal([]keyspace.GroupID{1}, 1, 2)
 }
 
-// Node 2 runs on an old copy, which the operator wrongly confirms. Only shard 1 has a transaction with a shard that proves it.
-func TestProvenLossRefutesTheConfirmationForAllShards(t *testing.T) {
-	c := startCluster(t, 4, 8, Config{})
+// unprovenShard has the nodes of shard 1 in startClusterWithProvableLoss.
+const unprovenShard = 6
+
+// startClusterWithProvableLoss leaves a node of shard 1 on an old copy. Only that shard has a transaction with a shard that proves it.
+func startClusterWithProvableLoss(t *testing.T) (c *cluster, dead int) {
+	c = startCluster(t, 4, 8, Config{})
 	groups := c.getNode(1).ClusterMap().Groups
 	listNodes := func(shard keyspace.GroupID) []uint32 { return slices.Sorted(slices.Values(groups[shard].NodeIds)) }
-	const witness, silent = 2, 6
-	require.Equal(t, listNodes(1), listNodes(silent))
+	const witness = 2
+	require.Equal(t, listNodes(1), listNodes(unprovenShard))
 	require.NotEqual(t, listNodes(1), listNodes(witness))
 	dead, stale, lagging := int(listNodes(1)[0]), int(listNodes(1)[1]), int(listNodes(1)[2])
 	c.stopNode(lagging)
@@ -96,11 +100,41 @@ func TestProvenLossRefutesTheConfirmationForAllShards(t *testing.T) {
 	c.stopNode(stale)
 	require.NoError(t, c.startNode(stale, staleCopy))
 	c.restartNode(lagging)
+	return c, dead
+}
 
+func TestProvenLossRefutesTheConfirmationForAllShards(t *testing.T) {
+	c, dead := startClusterWithProvableLoss(t)
 	for range 2 { // The second run finds all replicas trusted.
 		var loss *generation.DataLossError
 		require.ErrorAs(t, c.tryRecover(dead), &loss)
-		require.Contains(t, loss.Shards, keyspace.GroupID(silent))
+		require.Contains(t, loss.Shards, keyspace.GroupID(unprovenShard))
 	}
-	require.Contains(t, c.recoverWithLoss(dead).LossyShards, keyspace.GroupID(silent))
+	require.Contains(t, c.recoverWithLoss(dead).LossyShards, keyspace.GroupID(unprovenShard))
+}
+
+// The run ends once the replicas on the old copy are trusted in its generation, but before its audit.
+func TestProvenLossRefutesTheConfirmationOfAnInterruptedRun(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"repeated by the operator": 0, "taken over": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			c, dead := startClusterWithProvableLoss(t)
+			seeds := []string{getAddress(1), getAddress(2), getAddress(3), getAddress(4)}
+			c.client = router.New(router.Config{Loop: c.scheduler, Sender: filteringEndpoint{endpoint{cluster: c}}, Seeds: seeds})
+			hasStarted := false
+			c.dropsRequest = func(request *wire.Request) bool {
+				isUpdate := request.GetAdmin().GetUpdateRecovery() != nil
+				hasStarted = hasStarted || isUpdate
+				return isUpdate
+			}
+			run := c.startRecovery(c.confirmAllNodes(generation.Config{}), dead)
+			c.waitUntil(networkDelay, func() bool { return hasStarted })
+			c.scheduler.Advance(5 * time.Second)
+			run.Cancel(errRunCancelled)
+			c.dropsRequest = nil
+			if c.scheduler.Advance(delay); delay > 0 {
+				require.Contains(t, c.getNode(dead%4+1).ClusterMap().PendingRecovery.GetLossyShards(), keyspace.GroupID(unprovenShard))
+			}
+			require.Contains(t, c.recoverWithLoss(dead).LossyShards, keyspace.GroupID(unprovenShard))
+		})
+	}
 }

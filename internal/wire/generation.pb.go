@@ -501,6 +501,9 @@ type PendingRecovery struct {
 	// The lowest record floor that a source had applied before a run of this recovery committed the rest of its log, indexed
 	// by shard - 1. It is empty before cluster version 5.
 	CommittedFloors []uint64 `protobuf:"varint,3,rep,packed,name=committed_floors,json=committedFloors,proto3" json:"committed_floors,omitempty"`
+	// The shards that a run of this recovery has found lossless only by the operator's confirmation, and that no stored audit
+	// has judged, in ascending order. It is empty before cluster version 5.
+	ConfirmedShards []uint32 `protobuf:"varint,4,rep,packed,name=confirmed_shards,json=confirmedShards,proto3" json:"confirmed_shards,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -552,6 +555,13 @@ func (x *PendingRecovery) GetSourceNodeIds() []uint32 {
 func (x *PendingRecovery) GetCommittedFloors() []uint64 {
 	if x != nil {
 		return x.CommittedFloors
+	}
+	return nil
+}
+
+func (x *PendingRecovery) GetConfirmedShards() []uint32 {
+	if x != nil {
+		return x.ConfirmedShards
 	}
 	return nil
 }
@@ -680,7 +690,7 @@ type RecoveryUpdate_Acknowledge struct {
 }
 
 type RecoveryUpdate_AddLossyShards struct {
-	// Extends PendingRecovery.lossy_shards.
+	// Stores the result of an audit: extends PendingRecovery.lossy_shards, and clears its confirmed_shards.
 	AddLossyShards *ShardList `protobuf:"bytes,5,opt,name=add_lossy_shards,json=addLossyShards,proto3,oneof"`
 }
 
@@ -984,11 +994,12 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x11source_replica_id\x18\x02 \x01(\x04R\x0fsourceReplicaId\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x19\n" +
-	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\"\x87\x01\n" +
+	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\"\xb2\x01\n" +
 	"\x0fPendingRecovery\x12!\n" +
 	"\flossy_shards\x18\x01 \x03(\rR\vlossyShards\x12&\n" +
 	"\x0fsource_node_ids\x18\x02 \x03(\rR\rsourceNodeIds\x12)\n" +
-	"\x10committed_floors\x18\x03 \x03(\x04R\x0fcommittedFloors\"\xb0\x02\n" +
+	"\x10committed_floors\x18\x03 \x03(\x04R\x0fcommittedFloors\x12)\n" +
+	"\x10confirmed_shards\x18\x04 \x03(\rR\x0fconfirmedShards\"\xb0\x02\n" +
 	"\x0eRecoveryUpdate\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
