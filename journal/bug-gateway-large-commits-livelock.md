@@ -15,5 +15,7 @@ A body above 4 KiB without a declared size reserves 24 MiB until it ends. `net/h
 An aborted *response* is still a stream reset, since its status cannot pass the unsent data.
 
 **Limit.** A commit that waits for memory until its snapshot expires gets `aborted`. Under the race detector on a busy machine, with 2.5 s per commit and 40 callers, 10 of the first 14 did.
+That is the documented result for a snapshot above 10 s, and neither a hang nor a livelock: each wait ends within 5 s, the abort is definite, and the test below reruns such commits until all 40 have succeeded.
+A gateway cannot pin that snapshot while it waits, because the start timestamp is in the body that it has no memory to read. The measurement was not repeated.
 
 **Tests.** `TestConcurrentLargeCommitsOnOneConnectionFinish` and `TestStalledUploadGetsUnavailable` in `internal/gateway`.

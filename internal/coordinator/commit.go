@@ -158,7 +158,7 @@ func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) 
 // prewrite locks all participants in parallel. A shared commit first locks the primary alone, whose
 // record accepts one digest, so that a mismatching commit leaves no trace on any other shard.
 func (m *commit) prewrite() {
-	count, offset := len(m.participants), 0
+	count, offset, isLarge := len(m.participants), 0, m.txn.keys.writeSize > maxForwardedSize
 	switch {
 	case m.canCommitInOnePhase():
 		// The shard may commit by itself, so only it can report an abort from here on.
@@ -167,11 +167,14 @@ func (m *commit) prewrite() {
 		count, offset = 1, m.findPrimary()
 	case m.lastPhase == AfterPartialPrewrite:
 		count, offset = max(1, count/2), m.loop.Rand().IntN(count)
+	case m.sentCount == 0 && !isLarge && m.router.IsLeaderSuspected(m.primaryShard):
+		// The locks of the secondaries would last as long as an outage of the primary's shard.
+		count, offset = 1, m.findPrimary()
 	}
 	if (m.hasOldStartTS || len(m.validations) > 0) && m.sentCount == 0 {
 		m.requestCommitBound()
 	}
-	if count == len(m.participants) && m.txn.keys.writeSize > maxForwardedSize {
+	if count == len(m.participants) && isLarge {
 		m.sendLargestPrewritesFirst()
 	}
 	for index := range count {

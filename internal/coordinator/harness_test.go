@@ -50,6 +50,7 @@ type harness struct {
 	oracleTS      keyspace.Timestamp
 	oracleError   *wire.Error
 	unreachable   map[keyspace.GroupID]bool
+	suspected     map[keyspace.GroupID]bool
 	windows       [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
 }
 
@@ -98,6 +99,8 @@ func (*harness) CheckReplacement() *wire.Error { return nil }
 func (*harness) ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wire.Error) {
 	return response.GetTimestamps().GetFirst(), response.Error
 }
+
+func (h *harness) IsLeaderSuspected(group keyspace.GroupID) bool { return h.suspected[group] }
 
 func (h *harness) IsUnreachable(group keyspace.GroupID) bool { return h.unreachable[group] }
 

@@ -20,6 +20,7 @@ const outageShardCount = 20
 type partialOutage struct {
 	*cluster
 	coordinator *coordinator.Coordinator
+	stopNodes   func()
 	// Each key is on another shard.
 	availableKeys, unavailableKeys [][]byte
 }
@@ -49,14 +50,24 @@ func findNodesForOutage(t *testing.T, clusterMap *wire.ClusterMap) []uint32 {
 
 // startPartialOutage returns after the elections.
 func startPartialOutage(t *testing.T) *partialOutage {
+	o := preparePartialOutage(t)
+	o.stopNodes()
+	o.scheduler.Advance(3 * time.Second)
+	return o
+}
+
+// preparePartialOutage leaves the call of stopNodes to its caller.
+func preparePartialOutage(t *testing.T) *partialOutage {
 	o := &partialOutage{cluster: startCluster(t, 5, outageShardCount, Config{})}
 	o.coordinator = coordinator.New(coordinator.Config{Loop: o.scheduler, Router: o.client, ShardCount: outageShardCount})
 	clusterMap := o.getNode(1).ClusterMap()
 	stoppedIDs := findNodesForOutage(t, clusterMap)
 	isStopped := func(nodeID uint32) bool { return slices.Contains(stoppedIDs, nodeID) }
 	o.getTimestamp() // The client learns all addresses.
-	for _, node := range clusterMap.Nodes {
-		o.processes[node.Address].isStopped = isStopped(node.Id)
+	o.stopNodes = func() {
+		for _, node := range clusterMap.Nodes {
+			o.processes[node.Address].isStopped = isStopped(node.Id)
+		}
 	}
 	for index, group := range clusterMap.Groups[1:] {
 		key := findKeyOfShard(keyspace.GroupID(index + 1))
@@ -67,7 +78,6 @@ func startPartialOutage(t *testing.T) *partialOutage {
 		}
 	}
 	require.NotEmpty(t, o.availableKeys)
-	o.scheduler.Advance(3 * time.Second)
 	return o
 }
 
@@ -94,23 +104,52 @@ func (o *partialOutage) readKey(key []byte) error {
 	return o.waitForResult(func(done func(error)) { read.Fetch(done) })
 }
 
-// See journal/bug-failed-commit-locks-available-shards.md.
-func TestFailedCommitLeavesNoLockOnAnAvailableShard(t *testing.T) {
-	o := startPartialOutage(t)
-	primary := slices.MinFunc(o.unavailableKeys, slices.Compare)
-	secondary := slices.MaxFunc(o.availableKeys, slices.Compare)
-	require.NoError(t, o.readKey(secondary))
-	txn := o.beginTxn()
-	require.NoError(t, txn.Put(primary, []byte("value")))
-	require.NoError(t, txn.Put(secondary, []byte("value")))
-	require.ErrorIs(t, o.waitForResult(func(done func(error)) { txn.Commit(done) }), coordinator.ErrUnavailable)
-	require.Equal(t, primary, txn.ID().Primary)
+// failCommit commits writes of primary, which is on an unavailable shard, and secondary. It returns an error if secondary stays locked.
+func (o *partialOutage) failCommit(txn *coordinator.Txn, primary, secondary []byte) error {
+	require.NoError(o.t, txn.Put(primary, []byte("value")))
+	require.NoError(o.t, txn.Put(secondary, []byte("value")))
+	require.False(o.t, o.client.IsUnreachable(keyspace.LocateKey(primary, outageShardCount)), "the commit would probe the shard")
+	require.ErrorIs(o.t, o.waitForResult(func(done func(error)) { txn.Commit(done) }), coordinator.ErrUnavailable)
+	require.Equal(o.t, primary, txn.ID().Primary)
 
 	const readTimeout = 20 * time.Second
-	violation := fmt.Errorf("a read of key %q on an available shard still waits %v after the commit has failed", secondary, readTimeout)
-	o.newRead(secondary).Fetch(func(err error) { violation = err })
+	readErr := fmt.Errorf("a read of key %q on an available shard still waits %v after the commit has failed", secondary, readTimeout)
+	o.newRead(secondary).Fetch(func(err error) { readErr = err })
 	o.scheduler.Advance(readTimeout)
-	knownbug.Expect(t, violation)
+	return readErr
+}
+
+// chooseCommitKeys returns a key of an unavailable shard, and a higher one of an available shard.
+func (o *partialOutage) chooseCommitKeys() (primary, secondary []byte) {
+	return slices.MinFunc(o.unavailableKeys, slices.Compare), slices.MaxFunc(o.availableKeys, slices.Compare)
+}
+
+func TestFailedCommitLeavesNoLockOnAnAvailableShard(t *testing.T) {
+	o := startPartialOutage(t)
+	primary, secondary := o.chooseCommitKeys()
+	require.NoError(t, o.readKey(secondary))
+	require.NoError(t, o.failCommit(o.beginTxn(), primary, secondary))
+}
+
+func TestCommitLocksNoSecondaryDuringASearchForThePrimarysLeader(t *testing.T) {
+	o := preparePartialOutage(t)
+	primary, secondary := o.chooseCommitKeys()
+	require.NoError(t, o.readKey(primary))
+	txn, read := o.beginTxn(), o.newRead(primary)
+	o.stopNodes()
+	read.Fetch(func(error) {})
+	o.scheduler.Advance(200 * time.Millisecond)
+	require.NoError(t, o.failCommit(txn, primary, secondary))
+}
+
+// See journal/bug-failed-commit-locks-available-shards.md.
+func TestCommitThatIsFirstToMeetAnOutageLeavesNoLock(t *testing.T) {
+	o := preparePartialOutage(t)
+	primary, secondary := o.chooseCommitKeys()
+	require.NoError(t, o.readKey(primary))
+	txn := o.beginTxn()
+	o.stopNodes()
+	knownbug.Expect(t, o.failCommit(txn, primary, secondary))
 }
 
 // See journal/bug-timeout-per-unavailable-shard.md.
