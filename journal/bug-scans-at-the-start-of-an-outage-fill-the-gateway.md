@@ -14,3 +14,4 @@ The call then waits like one that arrived during the outage, so an election does
 **Not covered.** An admitted `Commit` keeps its memory until it ends. It cannot release its request and continue later, and canceling it would abort a transaction that outlasts an election today.
 
 **Tests.** `TestScansAtTheStartOfAnOutageDelayNoOtherRead`, whose mock scan now ends with its context like a real one, and `TestCheckedReadIsRepeatedAfterAnElection`. Both failed before the fix.
+`TestCommitsAtTheStartOfAnOutageHoldAPartOfTheBudget` is an expected failure.

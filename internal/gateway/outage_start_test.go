@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 func TestScansAtTheStartOfAnOutageDelayNoOtherRead(t *testing.T) {
@@ -55,6 +57,30 @@ func TestScansAtTheStartOfAnOutageDelayNoOtherRead(t *testing.T) {
 		startedAt, prefix := time.Now(), []byte("{healthy}")
 		require.NoError(t, scanRange(coordinator.KeyRange{Start: prefix, End: keyspace.PrefixEnd(prefix)}))
 		require.LessOrEqual(t, time.Since(startedAt), availabilityTimeout)
+	})
+}
+
+// An admitted Commit keeps its memory until it ends. See journal/bug-scans-at-the-start-of-an-outage-fill-the-gateway.md.
+func TestCommitsAtTheStartOfAnOutageHoldAPartOfTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(coordinator.RequestTimeout)
+		const cost = 1 << 20
+		b, cluster := newBudgets(1<<30), new(unlockedCluster)
+		gate := newCallGate(b)
+		newCommitPermit := func() *gatePermit {
+			return gate.newPermit(cluster, 1, func(needs *callNeeds) { needs.addWrite([]byte("key")) })
+		}
+		require.NoError(t, newCommitPermit().checkShards())
+		cluster.downCount.Store(uint32(cluster.ShardCount()))
+		var admittedSize int64
+		for admittedSize < b.workSize && newCommitPermit().admitRequest(t.Context(), cost) == nil {
+			admittedSize += cost
+		}
+		var violation error
+		if admittedSize > b.workSize/uncheckedDivisor {
+			violation = fmt.Errorf("commits for an unavailable shard hold %d of %d bytes", admittedSize, b.workSize)
+		}
+		knownbug.Expect(t, violation)
 	})
 }
 
