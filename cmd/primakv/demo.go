@@ -29,8 +29,10 @@ const (
 	// demoMaxInFlight keeps the backlog of a starved machine in the generator. With the default,
 	// transactions time out in the client. See journal/overload.md.
 	demoMaxInFlight = 1000
-	// demoTimeout ends a demo that is stuck. A normal run takes a fraction of it.
-	demoTimeout = 2 * time.Minute
+	// demoMaxStartDelay lowers the rate on a busy machine. It exceeds a failover, which the latencies therefore include.
+	demoMaxStartDelay = 2 * time.Second
+	// demoStartTimeout ends a start that is stuck. Each later request has a timeout of its own.
+	demoStartTimeout = 2 * time.Minute
 )
 
 func newDemoCommand() *cobra.Command {
@@ -42,14 +44,12 @@ func newDemoCommand() *cobra.Command {
 kill a leader with SIGKILL under load. Then verify that no job was lost or duplicated and no lock is left,
 print the figures and remove everything.
 
-The latency figures include the failover. "primakv bench" measures peak throughput.`,
+The rate falls on a busy machine. The latency figures include the failover. "primakv bench" measures peak throughput.`,
 		Example: `  primakv demo
   primakv demo --json | jq .violations`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			ctx, cancel := context.WithTimeout(command.Context(), demoTimeout)
-			defer cancel()
-			result, err := runDemo(ctx, command.ErrOrStderr())
+			result, err := runDemo(command.Context(), command.ErrOrStderr())
 			if err != nil {
 				return err
 			}
@@ -70,7 +70,9 @@ func runDemo(ctx context.Context, progress io.Writer) (result bench.Result, err 
 	fmt.Fprintf(progress, "starting %d nodes with %d shards in %s\n", localcluster.DefaultNodeCount, localcluster.DefaultShardCount, directory)
 	// No node restarts, so none needs a marker, which would outlive the demo.
 	config := localcluster.Config{DataDirectory: directory, ServerArguments: []string{"--memory-limit=512MiB", "--runtime-dir="}}
-	cluster, err := startLocalCluster(ctx, config, progress)
+	startCtx, cancel := context.WithTimeout(ctx, demoStartTimeout)
+	defer cancel()
+	cluster, err := startLocalCluster(startCtx, config, progress)
 	if err != nil {
 		return result, err
 	}
@@ -78,27 +80,27 @@ func runDemo(ctx context.Context, progress io.Writer) (result bench.Result, err 
 		cluster.KillAll() // The data is about to be removed, so a graceful stop would gain nothing.
 		err = errors.Join(err, cluster.Stop())
 	}()
-	result, err = runJobQueueWithFailure(ctx, cluster, progress)
+	client, err := primakv.Open(startCtx, primakv.Config{Endpoints: cluster.Endpoints()})
+	if err != nil {
+		return result, err
+	}
+	defer client.Close()
+	result, err = runJobQueueWithFailure(ctx, cluster, client, progress)
 	if errors.Is(err, primakv.ErrOutcomeUnknown) && ctx.Err() != nil {
 		err = ctx.Err() // The cluster is about to be removed, so no outcome is left to resolve.
 	}
 	return result, err
 }
 
-func runJobQueueWithFailure(ctx context.Context, cluster *localcluster.Cluster, progress io.Writer) (result bench.Result, err error) {
-	client, err := primakv.Open(ctx, primakv.Config{Endpoints: cluster.Endpoints()})
-	if err != nil {
-		return result, err
-	}
-	defer client.Close()
-
+func runJobQueueWithFailure(ctx context.Context, cluster *localcluster.Cluster, client *primakv.Client, progress io.Writer) (result bench.Result, err error) {
 	killTime := make(chan struct{})
 	options := bench.Options{
-		Duration: demoDuration,
-		Rate:     min(demoRatePerCPU*float64(runtime.GOMAXPROCS(0)), demoMaxRate),
-		Workers:  demoMaxInFlight,
-		Abandon:  0.01,
-		Backlog:  5000,
+		Duration:      demoDuration,
+		Rate:          min(demoRatePerCPU*float64(runtime.GOMAXPROCS(0)), demoMaxRate),
+		Workers:       demoMaxInFlight,
+		MaxStartDelay: demoMaxStartDelay,
+		Abandon:       0.01,
+		Backlog:       5000,
 		// Short periods, so that leases expire and finished jobs are deleted within demoDuration.
 		LeaseDuration:  3 * time.Second,
 		EndedRetention: 2 * time.Second,
@@ -127,6 +129,8 @@ func runJobQueueWithFailure(ctx context.Context, cluster *localcluster.Cluster, 
 func killBusiestLeader(ctx context.Context, cluster *localcluster.Cluster, progress io.Writer) error {
 	client := cluster.DialAdmin()
 	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, demoDuration)
+	defer cancel()
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("find a leader to kill: %w", err)

@@ -138,12 +138,17 @@ func (d *driver) runOpenLoop(ctx context.Context, start time.Time) error {
 	defer cancelParents()
 	slots := make(chan time.Time)
 	workerTokens := make(chan struct{}, d.options.Workers)
+	skippedCount := 0
 	for slot := d.options.GeneratorIndex; groupCtx.Err() == nil; slot += d.options.GeneratorCount {
 		offset := d.getSlotOffset(slot)
 		if offset >= float64(d.recorder.end.Sub(start)) {
 			break
 		}
 		scheduled := start.Add(time.Duration(offset))
+		if d.options.MaxStartDelay > 0 && time.Since(scheduled) > d.options.MaxStartDelay {
+			skippedCount++
+			continue
+		}
 		sleepUntil(groupCtx, scheduled)
 		select {
 		case slots <- scheduled: // Prefer an idle worker to a new one.
@@ -163,6 +168,9 @@ func (d *driver) runOpenLoop(ctx context.Context, start time.Time) error {
 	sleepUntil(groupCtx, d.recorder.end)
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	if skippedCount > 0 {
+		d.options.logProgress("skipped %d transactions that could not start within %v of their schedule", skippedCount, d.options.MaxStartDelay)
 	}
 	return ctx.Err()
 }

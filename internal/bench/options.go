@@ -55,11 +55,14 @@ type Options struct {
 	BurstDuration time.Duration
 	// Workers is the concurrency of this generator: exact in a closed loop, and an upper bound
 	// (DefaultMaxInFlight) in an open loop.
-	Workers      int
-	Distribution Distribution // Zipf if empty.
-	Tenants      int
-	Abandon      float64 // The fraction of commits that stop as if the coordinator had crashed.
-	Seed         uint64
+	Workers int
+	// MaxStartDelay, if positive, makes an open loop skip the transactions that it cannot start within that time of their
+	// schedule. Its rate then falls to what the cluster sustains.
+	MaxStartDelay time.Duration
+	Distribution  Distribution // Zipf if empty.
+	Tenants       int
+	Abandon       float64 // The fraction of commits that stop as if the coordinator had crashed.
+	Seed          uint64
 	// ExtraClients share the measured transactions evenly with the client of the run.
 	ExtraClients []*primakv.Client
 

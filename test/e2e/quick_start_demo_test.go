@@ -16,9 +16,8 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 	require.Empty(t, entries)
 }
 
-// The demo sizes its rate for an idle machine, so this test is not parallel. Its file sorts after the other
-// sequential tests, during which most other packages finish.
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	result := newCLI(t).withVariable("TMPDIR", directory).run("demo", "--json")
 	require.Zero(t, result.exitCode, "%s", result)
