@@ -18,9 +18,9 @@ import (
 // The nodes and a second client start as builds of upgradeSource.
 
 func init() {
-	for _, name := range []string{"upgrade", "upgrade-crashes"} {
+	for _, name := range []string{"upgrade", "upgrade-contended", "upgrade-crashes"} {
 		scenarios = append(scenarios, scenario{name: name, nodeCount: 3, shardCount: 8, usesNodes: true, variant: upgradeSource, execute: func(r *run) error {
-			return (&rollingUpgrade{run: r, hasCrashes: name == "upgrade-crashes"}).runUnderLoad()
+			return (&rollingUpgrade{run: r, hasCrashes: name == "upgrade-crashes", usesClosedLoops: name == "upgrade"}).runUnderLoad()
 		}})
 	}
 }
@@ -28,18 +28,19 @@ func init() {
 type rollingUpgrade struct {
 	*run
 	hasCrashes       bool
+	usesClosedLoops  bool
 	nextExecutable   string
 	oldClient        *child
 	hasReleasedNodes atomic.Bool
 }
 
-// runUnderLoad upgrades, rolls back, upgrades and finalizes. Without crashes, no transaction may fail.
+// runUnderLoad upgrades, rolls back, upgrades and finalizes. Without crashes, no queue operation may fail, and no transaction of a closed loop.
 func (u *rollingUpgrade) runUnderLoad() (err error) {
 	if u.nextExecutable, err = u.Builder.getExecutable(u.ctx, nodePackage, upgradeTarget); err != nil {
 		return err
 	}
 	config := u.newWorkloadConfig("background", fullMix, max(u.Rate/2, 1))
-	if !u.hasCrashes {
+	if u.usesClosedLoops {
 		// An open loop on contended keys overloads a cluster with slow syncs even without a restart.
 		config.Mix, config.Rate, config.WorkerCount, config.ForbidsFailures = txnMix{Reads: 15, Scans: 8}, 0, 2, true
 	}

@@ -12,16 +12,36 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
-// delayedClaimPayloadSize adds 0.5 s per job to the lock TTL of a claim, which grows with the size of its writes. With
-// the minimum of 50 ms, one late heartbeat on a loaded machine aborts a claim that a test delays for seconds.
-const delayedClaimPayloadSize = 128 << 10
+// delayedClaimPayloadSizes give a claim the minimum lock TTL of 50 ms, and 0.5 s more per job.
+var delayedClaimPayloadSizes = []int{0, 128 << 10}
+
+// reportExpiredClaims ends a test whose claims have all lost their locks before its fault. At the minimum TTL, one
+// late heartbeat on a loaded machine does that: see TestLateHeartbeatAbortsNoLiveCommit in test/sim.
+func reportExpiredClaims(t *testing.T, payloadSize, claimCount int) {
+	t.Helper()
+	violation := fmt.Errorf("none of %d live claims has kept its locks until the fault", claimCount)
+	if payloadSize > 0 {
+		t.Fatal(violation)
+	}
+	knownbug.ExpectRace(t, violation)
+}
 
 func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
+	for _, payloadSize := range delayedClaimPayloadSizes {
+		t.Run(fmt.Sprint("payload=", payloadSize), func(t *testing.T) {
+			t.Parallel()
+			checkClaimWithAnUnavailablePrimary(t, payloadSize)
+		})
+	}
+}
+
+func checkClaimWithAnUnavailablePrimary(t *testing.T, payloadSize int) {
 	const tenant, counterKey = "tenant", "}{c0:tenant}x"
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	client, ctx := openClient(t, cluster.Endpoints()), newContext(t)
@@ -35,7 +55,7 @@ func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 			running := fmt.Sprintf("{x%d}", queue.LocateEntry(jobqueue.Entry{State: jobqueue.Running, JobID: id}))
 			if isAvailable("j"+string(id[:])) == isRecordAvailable && isAvailable("l"+string(id[:])) && isAvailable(running) {
 				require.NoError(t, client.Update(ctx, func(txn *primakv.Txn) error {
-					_, err := queue.Enqueue(ctx, txn, jobqueue.Job{ID: id, Tenant: tenant, MaxAttempts: 1, Payload: make([]byte, delayedClaimPayloadSize)})
+					_, err := queue.Enqueue(ctx, txn, jobqueue.Job{ID: id, Tenant: tenant, MaxAttempts: 1, Payload: make([]byte, payloadSize)})
 					return err
 				}))
 				return id
@@ -74,7 +94,10 @@ func TestWaitAndClaimLeavesACommitWhosePrimaryIsUnavailable(t *testing.T) {
 	// A stall of this process lets the claim's locks expire, while it still waits for the counter. Another claim then replaces it.
 	const lockTimeout, maxClaimCount = 3 * time.Second, 8
 	for claimCount, isLocked := 0, false; !isLocked; claimCount++ {
-		require.Less(t, claimCount, maxClaimCount, "the locks of a live claim keep expiring")
+		if claimCount == maxClaimCount {
+			reportExpiredClaims(t, payloadSize, claimCount)
+			return
+		}
 		claimCtx, cancelClaim := context.WithCancel(ctx)
 		t.Cleanup(cancelClaim)
 		go func() {

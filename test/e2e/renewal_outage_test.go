@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,21 +17,23 @@ func TestRenewalOfABatchPassesAJobOnAnUnavailableShard(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
 	for name, isLeaseAvailable := range map[string]bool{"lease": false, "running entry": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const maxSetupCount = 6
-			for range maxSetupCount {
-				if checkRenewalInOutage(t, isLeaseAvailable) {
-					return
+		for _, payloadSize := range delayedClaimPayloadSizes {
+			t.Run(fmt.Sprint(name, "/payload=", payloadSize), func(t *testing.T) {
+				t.Parallel()
+				const maxSetupCount = 6
+				for range maxSetupCount {
+					if checkRenewalInOutage(t, isLeaseAvailable, payloadSize) {
+						return
+					}
 				}
-			}
-			t.Fatalf("none of %d setups has blocked a renewal", maxSetupCount)
-		})
+				reportExpiredClaims(t, payloadSize, maxSetupCount)
+			})
+		}
 	}
 }
 
 // checkRenewalInOutage returns false before the fault if it has lost a race with the claim or the renewal.
-func checkRenewalInOutage(t *testing.T, isLeaseAvailable bool) (hasRun bool) {
+func checkRenewalInOutage(t *testing.T, isLeaseAvailable bool, payloadSize int) (hasRun bool) {
 	const leaseDuration, counterPrefix = 2 * time.Second, queuePrefix + "}{c0:" + queueTenant + "}"
 	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 	nodeIndexes, isAvailable := chooseMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", counterPrefix)
@@ -43,7 +46,7 @@ func checkRenewalInOutage(t *testing.T, isLeaseAvailable bool) (hasRun bool) {
 			outage.isIndexAvailable(jobqueue.Running, 'x', id) != isEntryAvailable {
 			id = jobqueue.NewID()
 		}
-		outage.enqueueJobWithID(jobqueue.Job{ID: id, MaxAttempts: 1, Payload: make([]byte, delayedClaimPayloadSize)})
+		outage.enqueueJobWithID(jobqueue.Job{ID: id, MaxAttempts: 1, Payload: make([]byte, payloadSize)})
 		return id
 	}
 	availableID, unavailableID := enqueueJob(true, true), enqueueJob(isLeaseAvailable, !isLeaseAvailable)

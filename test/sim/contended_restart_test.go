@@ -18,11 +18,16 @@ type openLoop struct {
 	failureCount   int
 }
 
+func (l *openLoop) drawKeys() (keys [][]byte) {
+	for _, index := range l.Rand().Perm(16)[:1+l.Rand().IntN(3)] {
+		keys = append(keys, fmt.Append(nil, "list/", index))
+	}
+	return keys
+}
+
 func (l *openLoop) startCall() {
 	call, startedAt := &contender{client: l.client, timeout: 2 * time.Second, ownRetryDelay: l.ownRetryDelay, usesRetryToken: l.usesRetryToken}, l.scheduler.Now()
-	for _, index := range l.Rand().Perm(16)[:1+l.Rand().IntN(3)] {
-		call.keys = append(call.keys, fmt.Append(nil, "list/", index))
-	}
+	call.keys = l.drawKeys()
 	call.runCall(func() {
 		l.latencies = append(l.latencies, l.scheduler.Now()-startedAt)
 		l.failureCount += call.failureCount
@@ -56,6 +61,17 @@ func TestTransactionsOfSeveralContendedKeysKeepUpWithSlowSyncs(t *testing.T) {
 	}
 }
 
+func (s *simulation) restartAllNodesTwice(t *testing.T) {
+	for _, m := range slices.Concat(s.machines, s.machines) {
+		restart := s.restartGracefully(m)
+		require.True(t, s.scheduler.AdvanceUntil(recoveryTimeout, func() bool { return m.endpoint.isDead }))
+		s.scheduler.Advance(500 * time.Millisecond)
+		restart()
+		require.True(t, s.scheduler.AdvanceUntil(recoveryTimeout, func() bool { return m.node.GetStatus().IsReady }))
+	}
+	s.scheduler.Advance(3 * time.Second)
+}
+
 func TestRollingRestartFailsNoContendedTransaction(t *testing.T) {
 	for _, syncLatency := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
 		t.Run(syncLatency.String(), func(t *testing.T) {
@@ -64,14 +80,7 @@ func TestRollingRestartFailsNoContendedTransaction(t *testing.T) {
 			s.settings.syncLatency = syncLatency
 			load := &openLoop{client: s.startClientWithShare(neverDelegate)}
 			load.startCall()
-			for _, m := range slices.Concat(s.machines, s.machines) {
-				restart := s.restartGracefully(m)
-				require.True(t, s.scheduler.AdvanceUntil(recoveryTimeout, func() bool { return m.endpoint.isDead }))
-				s.scheduler.Advance(500 * time.Millisecond)
-				restart()
-				require.True(t, s.scheduler.AdvanceUntil(recoveryTimeout, func() bool { return m.node.GetStatus().IsReady }))
-			}
-			s.scheduler.Advance(3 * time.Second)
+			s.restartAllNodesTwice(t)
 			load.requireNoBacklog(t)
 		})
 	}
