@@ -17,7 +17,7 @@ or no successor was evident. It ran no mutation tests on the successors.
 | `TestLockedPartitionCount` | Any count of at least 4 was accepted. | It must be 4 or the worker's own. It passes. |
 | `TestNewLeaderWaitsForTheHeartbeatOfAnAlmostExpiredLock` | Its successor compares the TTL with the constant under test, not with 2 s. | Restored. It passes. |
 | scenario `upgrade` | Closed loops replaced a contended open loop that had failed. | `TestRollingRestartFailsNoContendedTransaction` runs such a loop in virtual time; see below. |
-| two cases of `bare_loops` | Limits of 20 s and 28.4 s became 1 and 2 minutes. | Kept. A loop without `WithRetryOf` now commits by chance. The old limits pass on the test's seed, but the second failed on 1 of 8 others. |
+| two cases of `bare_loops` | Limits of 20 s and 28.4 s became 1 and 2 minutes. | [Restored later](bug-loops-without-a-priority-starve.md), with a fix. |
 | `TestOverdueCandidateCountsANodeWithoutAReplicaAsEmpty` | Its successor does not depend on `predictVote`. | Not restored. It needed a forced election, and the rule only times a campaign. |
 | `TestModelOfFiveVotersWithAReturnToAFormerHost`, and the model's marker cases | The model has no fences, although they still end the trust in a process that runs on a former host. | [Restored later](election-model.md#fences-and-a-former-process), which found a bug. |
 
@@ -31,7 +31,7 @@ Each successor keeps the safety assertions, and asserts the new behaviour.
 | the simulator's `waitForRecovery`, `TestDeadNodeReturnsAfterRecover` | They run `recover` in more states, and those runs accept no loss. The returning node must exit. |
 | the coordinator's aborts, script `proofs`, `TestFailedCommitKeepsItsLocksUntilThePrimaryAnswers` | A secondary is finalized after the primary's answer. |
 | the gateway's `Wait`, script `watch_commit_order`, the texts of IDs | Read tokens; old texts are refused. |
-| slow retry loops in `testdata/contention` | They pass `WithRetryOf`, with equal or lower limits. `TestScanWithoutRetryTokenCommitsBesideInserts` has no successor. |
+| slow retry loops in `testdata/contention` | They pass `WithRetryOf`, with equal or lower limits. The loops without it were [restored later](bug-loops-without-a-priority-starve.md). |
 | `Abort` beside an unavailable secondary | `unavailable` within the same time, and the outcome is aborted. |
 | script `gc` | The status of a transaction without a record below the horizon is aborted, as `Abort` already answered. |
 | joins with two clusters, padded script values, claims in an outage | An error replaces a guess or `ErrEmpty`. |
@@ -70,7 +70,7 @@ After the fix, the last transaction of `TestDamagedShardKeepsNoOtherClosedAfterR
 correct. Repeating it once was not enough: the second attempt took 103 ms. The test now has a retention of 1 s, and again requires the first attempt to commit.
 A second model found it as strict as the original.
 
-`TestDemo` fell behind its 4,000 txn/s before its fault, beside the parallel tests of its package. A lower rate was tried and undone. It now runs sequentially, with its load and assertions unchanged.
+`TestDemo` fell behind its 4,000 txn/s before its fault, beside the parallel tests of its package. A lower rate was tried and undone. It then ran sequentially, until [the demo was fixed](bug-demo-fails-on-a-busy-machine.md).
 
 ## Failures in a rolling upgrade
 
@@ -99,3 +99,65 @@ also showed that the wait queue had less capacity than the turns for transaction
 
 Real processes cannot be relied on to start 200 resolvers within 1 ms, so `TestResolverStormOnABusyQueueLeavesNoLock` runs in the simulator. A clock jump expires the
 locks, and the check precedes the first sweep of the idle secondaries. A storm of readers alone must leave those locked, which shows that nothing else cleans up.
+
+## Second review
+
+Another model, which wrote none of these changes, checked the tests that had been weakened up to c4ec086 and from there to 922a3c61. The verdicts are model-labelled.
+It wrote the restored tests below itself, and nobody else has checked those.
+
+### Weakened up to c4ec086
+
+| test | state |
+| --- | --- |
+| scenario `upgrade` | Its open loop with races and abandoned locks is back as `upgrade-contended`. The history, the errors' kinds and the queue's operations are checked strictly. Timeouts depend on the machine, so they are an expected failure; only those of the new client are counted. |
+| the same in virtual time | `TestRollingRestartFailsNoTransactionBesideAbandonedLocks` allows no failure at syncs of up to 5 ms. `TestRollingRestartWithSlowSyncsFailsNoContendedTransaction` is an expected failure at 30 ms; see below. |
+| `TestDemo` | Parallel again, after [a fix of the demo](bug-demo-fails-on-a-busy-machine.md). |
+| claims and renewals in an outage | They also run with empty payloads again. If every setup loses its locks before the fault, that is an expected failure; see below. All assertions after the fault are strict. |
+| `starvation_test.go` | The scripts `bare_*` have its scenarios and limits. The rolled-back attempt is back as `TestEntryOfALongAttemptEndsAfterItsRollback`. `TestTransactionOnAnotherKeyDoesNotRenewAnEntry` is back as an expected failure: workers pause for over 15 s instead of under 8 s, which is [the price](inferred-retry-loops.md#what-cannot-be-done) of serving an attempt that uses its key late. The lower bounds on pauses promised users nothing, and stay deleted. |
+| `TestScanWithoutRetryTokenCommitsBesideInserts`, `bare_loops`, seed 8302708, `TestRecoverReportsPartialTransactions`, the model's fences | Already restored, as plain tests, and without the pin. |
+| `TestDeadNodeReturnsAfterRecover`, the counts beside a first-version writer | Already restored, as tests of known issues. |
+
+With abandoned locks and races, these calls of the simulated open loop failed (one seed, with the median):
+
+| longest sync | without restarts | with restarts |
+| --- | --- | --- |
+| 5 ms | 0, 10 ms | 0, 11 ms |
+| 15 ms | 0, 38 ms | 0, 34 ms |
+| 20 ms | 22 of 2,048, 733 ms | 0, 839 ms |
+| 30 ms | 298 of 2,018, 1,912 ms | 74 of 1,410, 1,519 ms |
+
+So the failures need no restart: the load exceeds the capacity of 16 keys. No fix was attempted, since it would have to shorten a commit.
+
+A pause of 200 ms in a client aborts its small commit if that waits for a lock and another transaction meets its own: `TestLateHeartbeatAbortsNoLiveCommit`. `Update` and `WaitAndClaim` rerun it.
+A leader cannot tell that pause from a death, so only a longer TTL avoids it, and each abandoned transaction would then block its keys for that long. The TTL stays.
+With `SIGSTOP` for 100 to 300 ms about every 1.5 s, 5 runs of both tests passed, some with that expected failure.
+
+### Weakened after c4ec086
+
+| test | what was lost | action |
+| --- | --- | --- |
+| `restartBeforeDemotion` | It cannot tell a commit before the demotion from a late report. | `TestNothingCommitsAfterARestartBeforeADemotion` checks that in virtual time, for each pair of nodes. |
+| `tryRecover` in `internal/node` | It confirmed all nodes, so a needless demand for `--confirm-current` passed. | It confirms none, then only those that the refusal names, and each of those must have restarted. |
+| `recoverWithLoss`, and the helpers of `multiraft` and the simulator | They confirm all nodes. | Kept. That is the stricter input for a refusal or a loss report, which must then rest on evidence. |
+| the router's "former process of a voter" | No successor after the leader took over the confirmation. | `TestFormerProcessOfAVoterConfirmsNoRead`, with a control. |
+| `TestHolderReadsEarlyOnlyWithoutPrefetch` | Nothing: no rerun prefetches or reads early. | `TestSecondAttemptReadsItsSnapshot` and `TestHolderReadsOnlyTheKeysOfItsCaller` assert both. |
+| "damaged tables keep shard 1 closed" | No test reached that error. | `TestDamagedShardKeepsNoOtherClosedAfterRecover` does, with `--accept-data-loss`. |
+| last case of `bare_entries` | 3 s became 4 s. | Restored. The pause is 2.7 s. |
+| `waitUntilConvergedAfterCooldowns` | Only the preferred leader may take longer, while the leader reports a cooldown, and for the documented time. | Kept. |
+| `commitFinalTxn` | It splits only after `ErrTxnTooOld`, which the simulator checks against the retention. Every key is still read. | Kept. |
+| `knowsRunningMachine` | It exempts a client that knows only lost and empty nodes, of which none can give it a map. | Kept. |
+| the shard harness confirms reads at once | Nothing: its scripts were written when reads needed no confirmation. | Kept. The script `read_confirmation` covers the wait. |
+| `TestRoundTrips`, the rate in the script `update` | One more round trip per read and per timestamp; 240 instead of 550 commits per second, for 10 messages instead of 4. | Kept, as the cost of safety fixes. |
+
+These changes are as strict, by reading:
+
+| change | why |
+| --- | --- |
+| the proxy's socket lookup | It finds the same inode. A failed lookup blocks nothing, as before. |
+| the listener of `TestScanThatPassesDeletedKeysOutlastsItsTimeout` | The rate, the data and the timeout are unchanged, and the scan's connection is accepted by the slow link. |
+| the helpers that damage tables | They fail if they damage nothing. |
+| the upgrade tests at version 5 | Each assertion moved by one version. `internal/node` and the upgrade scenarios cover 4 to 5. Other tests of `internal/node` now run at version 5 only. |
+| the histories' full pass of faults | Stricter: the clients run until the last fault has ended. |
+| `requireOnlyMissingReplica` | It allows exactly one problem, which is true of those clusters. |
+
+The gateway's part of [the fix for `SkipLocked` reruns](bug-rerun-stops-skip-locked-workers.md) had no test. `TestRetryTokenAfterASkipLockedScanHasOnlyContendedKeys` fails without it.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
@@ -24,4 +26,13 @@ func EncodeRetryToken(keys []string) string {
 		retry.Spans = append(retry.Spans, &wire.Span{Key: []byte(key)})
 	}
 	return attemptState{retry: retry}.encode()
+}
+
+// DecodeRetryKeys returns the distinct keys that the attempt with token acquires.
+func DecodeRetryKeys(token string) (keys []string, err error) {
+	state, err := decodeRetryToken(token)
+	for _, span := range state.retry.Spans {
+		keys = append(keys, string(span.Key))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(keys))), err
 }

@@ -63,9 +63,16 @@ func (c *cluster) confirmAllNodes(config generation.Config) generation.Config {
 	return config
 }
 
+// tryRecover first confirms no node, and then only those that the refusal names.
 func (c *cluster) tryRecover(lostNumbers ...int) error {
 	c.t.Helper()
-	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), lostNumbers...))
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{}, lostNumbers...))
+	if refusal := new(generation.DataLossError); errors.As(err, &refusal) && len(refusal.UnconfirmedNodes) > 0 {
+		for _, address := range refusal.UnconfirmedNodes {
+			require.True(c.t, c.processes[address].hasRestarted, "%s needs a confirmation without a restart", address)
+		}
+		_, err = c.finishRecovery(c.startRecovery(generation.Config{CurrentNodes: refusal.UnconfirmedNodes}, lostNumbers...))
+	}
 	return err
 }
 

@@ -45,12 +45,13 @@ type cluster struct {
 type process struct {
 	*eventloop.Scheduler
 	*Node
-	engine     *engine.Memory
-	log        *wal.Memory
-	isStopped  bool
-	isCutOff   bool
-	isSyncHung bool
-	failure    error
+	engine       *engine.Memory
+	log          *wal.Memory
+	isStopped    bool
+	isCutOff     bool
+	isSyncHung   bool
+	hasRestarted bool
+	failure      error
 	// resumeAt ends a pause, as by SIGSTOP, during which callbacks accumulate.
 	resumeAt time.Duration
 	// clockLag is the total duration of the pauses during which the process's clock has stopped.
@@ -191,7 +192,7 @@ func startCluster(t *testing.T, nodeCount, shardCount int, config Config) *clust
 
 // startNode starts a node on what survives of the storage of crashed, or on an empty disk.
 func (c *cluster) startNode(number int, crashed *process) (err error) {
-	p := &process{Scheduler: c.scheduler}
+	p := &process{Scheduler: c.scheduler, hasRestarted: crashed != nil}
 	if crashed == nil {
 		p.engine, p.log = engine.NewMemory(), wal.NewMemory(p.scheduleSync)
 	} else {

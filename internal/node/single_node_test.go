@@ -35,6 +35,7 @@ func startFormat1Node(t *testing.T, nodeCount int) *cluster {
 	body := &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}
 	require.Nil(t, c.callNode(1, newAdminRequest(&wire.AdminRequest{Body: body})).Error)
 	require.Nil(t, c.activateNode(1, "test"))
+	c.getNode(1).hasRestarted = true // It stands for the process that has opened that data.
 	return c
 }
 

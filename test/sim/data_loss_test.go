@@ -198,6 +198,18 @@ func isLossReported(reports []*wire.LossReport, shard keyspace.GroupID, commitTS
 
 // Both remaining replicas of shard 1 are unreadable for a while.
 func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
+	t.Run("--close-lossy-shards", func(t *testing.T) {
+		damaged := []keyspace.GroupID{1}
+		err := recoverBesideADamagedShard(t, generation.Config{ClosesLossyShards: true})
+		require.Equal(t, &generation.DataLossError{Shards: damaged, UnreadableShards: damaged, AreClosed: true}, err)
+	})
+	t.Run("--accept-data-loss", func(t *testing.T) {
+		require.ErrorContains(t, recoverBesideADamagedShard(t, generation.Config{AcceptsDataLoss: true}), "damaged tables keep shard 1 closed")
+	})
+}
+
+// recoverBesideADamagedShard returns the error of the run with config.
+func recoverBesideADamagedShard(t *testing.T, config generation.Config) (closedErr error) {
 	s := newSimulation(1, nil)
 	s.settings.startsWithTwoNodes, s.settings.nodeCount, s.settings.shardCount, s.settings.memoryLimit = false, 3, 2, 16<<10
 	s.settings.versionRetention = time.Second // The final transaction has one attempt, which scans for over 100 ms.
@@ -231,11 +243,10 @@ func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
 	damaged := []keyspace.GroupID{1}
 	_, err := s.recoverCluster(generation.Config{}, s.machines[0])
 	require.Equal(t, &generation.DataLossError{Shards: damaged, UnreadableShards: damaged}, err, "the lost node may have the only good copy")
-	_, err = s.recoverCluster(generation.Config{ClosesLossyShards: true}, s.machines[0])
-	require.Nil(t, pingShard(2), "recover: %v", err)
-	require.NotZero(t, s.requestTimestamp(), "recover: %v", err)
+	_, closedErr = s.recoverCluster(config, s.machines[0])
+	require.Nil(t, pingShard(2), "recover: %v", closedErr)
+	require.NotZero(t, s.requestTimestamp(), "recover: %v", closedErr)
 	require.NotNil(t, pingShard(1))
-	require.Equal(t, &generation.DataLossError{Shards: damaged, UnreadableShards: damaged, AreClosed: true}, err)
 
 	for _, c := range checkpoints {
 		c.machine.disk.engine.EndCorruption(c.space)
@@ -244,4 +255,5 @@ func TestDamagedShardKeepsNoOtherClosedAfterRecover(t *testing.T) {
 	_, err = s.recoverCluster(generation.Config{})
 	require.NoError(t, err, s.describeReplicas())
 	require.NoError(t, s.commitFinalTxn())
+	return closedErr
 }
