@@ -126,7 +126,8 @@ With abandoned locks and races, these calls of the simulated open loop failed (o
 | 20 ms | 22 of 2,048, 733 ms | 0, 839 ms |
 | 30 ms | 298 of 2,018, 1,912 ms | 74 of 1,410, 1,519 ms |
 
-So the failures need no restart: the load exceeds the capacity of 16 keys. No fix was attempted, since it would have to shorten a commit.
+On real processes, `upgrade-contended` failed no transaction in 2 runs, and 0 to 91 in 8 runs on 3 overloaded CPUs.
+In the simulator, the failures need no restart: the load exceeds the capacity of 16 keys. No fix was attempted, since it would have to shorten a commit.
 
 A pause of 200 ms in a client aborts its small commit if that waits for a lock and another transaction meets its own: `TestLateHeartbeatAbortsNoLiveCommit`. `Update` and `WaitAndClaim` rerun it.
 A leader cannot tell that pause from a death, so only a longer TTL avoids it, and each abandoned transaction would then block its keys for that long. The TTL stays.
