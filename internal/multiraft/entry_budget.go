@@ -10,6 +10,9 @@ import (
 
 // entryBudget bounds the large entries that the replicas of a node load at once. It grants reservations in order of
 // arrival, alternately to leaders and followers, and one above its limit alone. It is safe for concurrent use.
+//
+// Commits pass the other waiters, since each prewrite before them would add its locks to theirs. That starves no waiter:
+// only the transactions whose prewrites have been applied can commit.
 type entryBudget struct {
 	limit        int64
 	releaseCount atomic.Uint64 // Of granted reservations.
@@ -17,14 +20,16 @@ type entryBudget struct {
 	mutex                          sync.Mutex
 	usage                          int64
 	leaderWaiters, followerWaiters []*entryReservation
+	commitWaiters                  []*entryReservation
 	wasLastGrantToLeader           bool
 }
 
 // entryReservation is the memory for the entry at index.
 type entryReservation struct {
-	index   uint64
-	size    int64
-	onGrant func() // It may run on any goroutine, and must not block.
+	index    uint64
+	size     int64
+	isCommit bool   // The entry is small, and commits large locks.
+	onGrant  func() // It may run on any goroutine, and must not block.
 	// isGranted is written under entryBudget.mutex.
 	isGranted atomic.Bool
 }
@@ -34,7 +39,9 @@ func (b *entryBudget) reserve(reservation *entryReservation, isLeader bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	switch {
-	case len(b.leaderWaiters)+len(b.followerWaiters) == 0 && b.tryGrant(reservation):
+	case len(b.commitWaiters) == 0 && (reservation.isCommit || len(b.leaderWaiters)+len(b.followerWaiters) == 0) && b.tryGrant(reservation):
+	case reservation.isCommit:
+		b.commitWaiters = append(b.commitWaiters, reservation)
 	case isLeader:
 		b.leaderWaiters = append(b.leaderWaiters, reservation)
 	default:
@@ -52,6 +59,7 @@ func (b *entryBudget) release(reservation *entryReservation) {
 	} else {
 		isReleased := func(waiter *entryReservation) bool { return waiter == reservation }
 		b.leaderWaiters, b.followerWaiters = slices.DeleteFunc(b.leaderWaiters, isReleased), slices.DeleteFunc(b.followerWaiters, isReleased)
+		b.commitWaiters = slices.DeleteFunc(b.commitWaiters, isReleased)
 	}
 	b.grantWaiters()
 }
@@ -64,11 +72,16 @@ func (b *entryBudget) grantWaiters() {
 		if len(*waiters) == 0 || b.wasLastGrantToLeader && len(b.followerWaiters) > 0 {
 			waiters = &b.followerWaiters
 		}
+		if len(b.commitWaiters) > 0 {
+			waiters = &b.commitWaiters
+		}
 		if len(*waiters) == 0 || !b.tryGrant((*waiters)[0]) {
 			return
 		}
 		(*waiters)[0].onGrant()
-		*waiters, b.wasLastGrantToLeader = slices.Delete(*waiters, 0, 1), waiters == &b.leaderWaiters
+		if *waiters = slices.Delete(*waiters, 0, 1); waiters != &b.commitWaiters {
+			b.wasLastGrantToLeader = waiters == &b.leaderWaiters
+		}
 	}
 }
 

@@ -38,7 +38,9 @@ func (r *replica) reserveApplication(index uint64, size int) bool {
 	}
 	if r.applyReservation == nil || r.applyReservation.index != index {
 		r.releaseApplyReservation()
-		r.applyReservation = &entryReservation{index: index, size: int64(size), onGrant: func() { r.worker.loop.Post(r.resumeApplying) }}
+		r.applyReservation = &entryReservation{
+			index: index, size: int64(size), isCommit: !r.store.locate(index).isLarge(), onGrant: func() { r.worker.loop.Post(r.resumeApplying) },
+		}
 		r.worker.host.applyBudget.reserve(r.applyReservation, r.leadership != nil)
 	}
 	isGranted := r.applyReservation.isGranted.Load()
