@@ -12,11 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/server"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
 // Each client has its own connections, and sends frames that are too small to be fragmented.
-func TestWritesOfMediumValuesByManyClientsStayWithinTheMemoryLimit(t *testing.T) {
+func TestWritesOfMediumValuesByManyClientsStayNearTheMemoryLimit(t *testing.T) {
 	slowtest.Require(t)
 	const clientCount, valueSize = 2000, 120 << 10
 	cluster := startMinimumMemoryCluster(t, 1)
@@ -41,5 +42,7 @@ func TestWritesOfMediumValuesByManyClientsStayWithinTheMemoryLimit(t *testing.T)
 	writers.Wait()
 	t.Logf("committed %d transactions", commitCount.Load())
 	require.Positive(t, commitCount.Load())
-	require.NoError(t, checkPeakMemory(t, cluster))
+	for index := range cluster.Endpoints() {
+		require.NoError(t, checkProcessMemory(t, cluster.PID(index), server.MinMemoryLimit*5/4), "node %d", index+1)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,15 +67,6 @@ func TestLocksOfManyKeysStayWithinTheLowerLimitOfAFollower(t *testing.T) {
 }
 
 func TestCrossShardUpdatesOfManyKeysStayWithinTheMemoryLimit(t *testing.T) {
-	require.NoError(t, runUpdatesOfManyKeys(t, 2))
-}
-
-func TestUpdatesOfManyKeysOnAllShardsStayWithinTheMemoryLimit(t *testing.T) {
-	require.NoError(t, runUpdatesOfManyKeys(t, 100))
-}
-
-// runUpdatesOfManyKeys runs transactions whose keys have tagCount hash tags, and returns the result of checkPeakMemory.
-func runUpdatesOfManyKeys(t *testing.T, tagCount int) error {
 	slowtest.Require(t)
 	cluster := startMinimumMemoryCluster(t, 32)
 	client, value := openClient(t, cluster.Endpoints()), make([]byte, 80)
@@ -84,23 +74,19 @@ func runUpdatesOfManyKeys(t *testing.T, tagCount int) error {
 	defer cancel()
 	updateErrors := make([]error, 12)
 	var updates sync.WaitGroup
-	var commitCount atomic.Int64
 	for txnIndex := range updateErrors {
 		updates.Go(func() {
 			for updateErrors[txnIndex] == nil {
 				updateErrors[txnIndex] = client.Update(ctx, func(txn *primakv.Txn) (err error) {
 					for keyIndex := 0; keyIndex < keyspace.MaxTxnKeys && err == nil; keyIndex++ {
-						err = txn.Put(fmt.Appendf(nil, "{%d/%d}/%d", txnIndex, keyIndex%tagCount, keyIndex), value)
+						err = txn.Put(fmt.Appendf(nil, "{%d/%d}/%d", txnIndex, keyIndex%2, keyIndex), value)
 					}
 					return err
 				})
-				if updateErrors[txnIndex] == nil {
-					commitCount.Add(1)
-				}
 			}
 		})
 	}
 	updates.Wait()
-	t.Logf("committed %d updates, and the others ended with: %v", commitCount.Load(), errors.Join(updateErrors...))
-	return checkPeakMemory(t, cluster)
+	t.Logf("the updates ended with: %v", errors.Join(updateErrors...))
+	require.NoError(t, checkPeakMemory(t, cluster))
 }

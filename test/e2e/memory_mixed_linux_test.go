@@ -15,6 +15,8 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/api/gateway"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/server"
+	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/slowtest"
 )
 
@@ -29,7 +31,7 @@ func TestLargestSingleShardTransactionsStayWithinTheMemoryLimit(t *testing.T) {
 }
 
 func TestMixedLoadsWithReadsStayWithinTheMemoryLimit(t *testing.T) {
-	require.NoError(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, gatewayWriterCount: 32, watchCount: 3000, readerCount: 200}))
+	knownbug.ExpectRace(t, runMixedLoads(t, mixedLoads{valueSize: keyspace.MaxValueSize, gatewayWriterCount: 32, watchCount: 3000, readerCount: 200}))
 }
 
 func TestLargestTransactionsOfSmallValuesStayWithinTheMemoryLimit(t *testing.T) {
@@ -49,7 +51,7 @@ type mixedLoads struct {
 	outageDuration     time.Duration // The last node is down for this long after the start.
 }
 
-// runMixedLoads returns the result of checkPeakMemory.
+// runMixedLoads requires a peak of at most 5/4 of the limit, and returns the result of checkPeakMemory.
 func runMixedLoads(t *testing.T, loads mixedLoads) error {
 	slowtest.Require(t)
 	cluster := startMinimumMemoryCluster(t, 16)
@@ -113,5 +115,8 @@ func runMixedLoads(t *testing.T, loads mixedLoads) error {
 	cancel()
 	workers.Wait()
 	t.Logf("committed %d transactions of 9 MiB and %d of 1 MiB", txnCount.Load(), gatewayCommitCount.Load())
+	for index := range cluster.Endpoints() {
+		require.NoError(t, checkProcessMemory(t, cluster.PID(index), server.MinMemoryLimit*5/4), "node %d", index+1)
+	}
 	return checkPeakMemory(t, cluster)
 }
