@@ -36,6 +36,9 @@ That costs up to 16 threads and descriptors. The bug stays open: the flush is no
 Fewer tables would change how damage is confined, which was not attempted. The load was not run to its end.
 Before this change, `TestFlushSyncsItsTablesConcurrentlyAndBeforeTheManifest` failed with `the syncs must overlap`.
 
+**Third attempt.** A full heap [no longer reduces the small shares of many stores](bug-many-shards-exhaust-a-small-node.md), so each checkpoint releases up to four times as much.
+One whole run then completed in 142 s without a blocked node or a failure, with a peak of 224 MiB. Entries still waited seconds for checkpoints, and a slower disk may still block a node, so the test stays an expected failure.
+
 **Tests.** `TestQueueOfCheckpointsThatEndBlocksNoNode` failed with `its replica of group 11 has applied no committed entry for 3s`,
 `TestReplicaThatIsStillFullAfterACheckpointGetsAnother` with `group 0 has had no checkpoint`, and `TestSmallTablesShareTheirWriteBuffer` with
 `"52589896" is not less than "26214400"`. `TestQueueBehindHungCheckpointsBlocksTheNode` passes before and after.

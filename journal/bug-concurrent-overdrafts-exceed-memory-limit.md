@@ -24,6 +24,6 @@ The highest peak is now 179 MiB (6 runs), and 193 MiB with 35,000 to 80,000 keys
 | Count the size of the prewrite for the first overdraft too. | 182 MiB, but it failed five tests of the overdraft in `lockbudget`. |
 | Allow a takeover up to a usage of 46 MiB. | 192 MiB with 100,000 keys, but 256 MiB with 75,000. |
 
-**Still open.** [No leader reserves memory on its followers](bug-locks-of-many-keys-exceed-a-lower-limit.md).
+[A follower with a lower limit](bug-locks-of-many-keys-exceed-a-lower-limit.md) needed another fix.
 
 **Tests.** `TestLargestPrewriteWaitsForTheOverdraftUntilAReleaseOrAStall` failed with `two of the largest prewrites overdraw the limit at once`. `TestConcurrentPreparesOfManyKeysStayWithinTheMemoryLimit` runs the scenario.

@@ -25,8 +25,7 @@ Counting only the grants from before the wait: the end of a long queue would rep
 | then 12 concurrent updates of 2 x 50,000 keys, refusals | 8, 2, 12 | 8, 0, 6 |
 | highest peak of a node, MiB | 275, 274, 231 | 237, 246, 259 |
 
-**Still open.** The second load can exceed the memory limit, with and without this fix. The cause was not examined; [no leader reserves memory on its followers](bug-locks-of-many-keys-exceed-a-lower-limit.md).
-`TestCrossShardUpdatesOfManyKeysStayWithinTheMemoryLimit` is the expected failure, and showed it in 2 of 3 runs.
+The second load could exceed the memory limit, with and without this fix, for [other causes](bug-checkpoints-of-many-locks-exceed-memory-limit.md).
 
 **Tests.** `TestUnrelatedReleasesDoNotPreventTheSecondOverdraft` failed with `does not contain "20: error BLOCKED"`, and `TestOnlyAwaitedReleasesProlongAWaitBeyondTheLastProgressCheck` got no refusal.
 `TestWaiterAwaitsOnlyEarlierGrantsAndOlderTransactions` checks the count.

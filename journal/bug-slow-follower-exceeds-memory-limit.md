@@ -1,4 +1,4 @@
-# The entries for a slow follower had no memory budget (partly fixed)
+# The entries for a slow follower had no memory budget
 
 **Found** by measuring the known issue that [transactions of 9 MiB exceed a limit of 256 MiB](bug-budgets-exceed-memory-limit.md) on a busy machine.
 
@@ -28,7 +28,7 @@ Above the soft limit, a client's large frame and the checkpoint of a large entry
 
 The first four are plain tests now.
 
-**Still open.** With the readers, the heap still grew by 91 MB in one mark phase of 466 ms; what allocated it was not identified. `TestMixedLoadsWithReadsStayWithinTheMemoryLimit` has no margin, and stays an expected failure.
+With the readers, the heap still grew by 91 MB in one mark phase of 466 ms, which [a later fix](bug-catching-up-exceeds-the-memory-limit.md) reduced.
 The budget for unsent appends is for each peer, and only clusters of three nodes were measured.
 
 **Cost.** A dropped append is sent again after the next heartbeat. Each append takes two atomic counters and one more mutex; that was not measured. A wait for a collection delays the heartbeats on its connection.
