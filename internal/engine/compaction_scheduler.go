@@ -25,13 +25,17 @@ type compactionScheduler struct {
 	isEnabled      atomic.Bool
 	hasFailed      atomic.Bool
 	hasLastFailed  atomic.Bool // The result of the compaction that ended last.
+	retries        compactionRetries
 	wakeup         chan struct{}
 	stop           chan struct{}
 	granter        sync.WaitGroup
 }
 
 func newCompactionScheduler() *compactionScheduler {
-	return &compactionScheduler{wakeup: make(chan struct{}, 1), stop: make(chan struct{})}
+	return &compactionScheduler{
+		retries: compactionRetries{failedInputs: map[pebble.TableNum]bool{}},
+		wakeup:  make(chan struct{}, 1), stop: make(chan struct{}),
+	}
 }
 
 func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {

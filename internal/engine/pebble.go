@@ -92,6 +92,7 @@ type Pebble struct {
 
 	wideningMutex sync.RWMutex // Excludes batches between the read and the write of deleteKeyIfAbsent.
 	splitKeys     atomic.Pointer[splitKeys]
+	tableEnds     atomic.Pointer[[][]byte] // Sorted and immutable. See pebble_table_ends.go.
 
 	damageSignal, scrubSignal chan struct{} // They wake retryReadsAfterDamage and scrubPeriodically.
 	tableSignal               chan struct{} // It wakes reclaimDeletedSpace.
@@ -100,6 +101,7 @@ type Pebble struct {
 
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc
+	closing        <-chan struct{} // Closed by stopBackground.
 }
 
 // OpenPebble opens or creates the engine in config.Directory.
@@ -125,7 +127,7 @@ func OpenPebble(config PebbleConfig) (*Pebble, error) {
 	p.tableSignal = make(chan struct{}, 1)
 	p.verifications.signal = make(chan struct{}, 1)
 	ctx, cancel := context.WithCancel(context.Background())
-	p.stopBackground = cancel
+	p.stopBackground, p.closing = cancel, ctx.Done()
 	if err := p.open(ctx); err != nil {
 		cancel()
 		return nil, p.describeError(err)
@@ -295,6 +297,7 @@ func (p *Pebble) DropSpace(id SpaceID) {
 func (p *Pebble) Flush() {
 	p.flushMutex.Lock()
 	defer p.flushMutex.Unlock()
+	p.updateTableEnds()
 	p.flushCount++
 	p.unflushedBytes.Store(0)
 	p.check(p.db.Set(flushCountKey, encodeFlushCount(p.flushCount), pebble.NoSync))

@@ -85,5 +85,8 @@ func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo, scheduler *comp
 	if pebble.IsCorruptionError(info.Err) || lacksCompactionSpace(info.Err) {
 		scheduler.hasFailed.Store(true)
 	}
+	if lacksCompactionSpace(info.Err) {
+		scheduler.retries.recordFailure(info)
+	}
 	signal(p.tableSignal)
 }

@@ -14,6 +14,7 @@ import (
 // reclaimOverwrittenSpace merges the upper levels into the last one while the disk is full, until ctx ends.
 func (p *Pebble) reclaimOverwrittenSpace(ctx context.Context) {
 	for sleep(ctx, cmp.Or(p.config.reclaimDelay, defaultReclaimDelay)) == nil {
+		p.updateTableEnds()                                         // For the flushes that Pebble starts by itself.
 		for p.isDiskFull() && p.db.Metrics().Snapshots.Count == 0 { // A compaction would keep what an open View may read.
 			bounds, found := p.findOverwrittenTable()
 			// An error is a lack of space, or damage, which its listener has recorded.

@@ -93,6 +93,7 @@ func (p *Pebble) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 			DataCorruption:  p.handleCorruption,
 			ManifestCreated: p.manifestEnd.handleManifestCreated,
 			FlushEnd:        func(pebble.FlushInfo) { signal(p.tableSignal) },
+			CompactionBegin: scheduler.retries.handleCompactionBegin,
 			CompactionEnd:   func(info pebble.CompactionInfo) { p.handleCompactionEnd(info, scheduler) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				p.config.Logger.Warn("storage engine stalls writes", "reason", info.Reason)

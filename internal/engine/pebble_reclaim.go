@@ -56,7 +56,9 @@ func (p *Pebble) reclaimDeletedSpace(ctx context.Context) {
 				p.config.Logger.Warn("cannot return the disk space of deleted keys", "table", table.FileNum, "error", err)
 			}
 			examined[table.FileNum] = err == nil || pebble.IsCorruptionError(err) && !isReadError(err)
-			pause = reclaimPauseRatio * time.Since(startedAt)
+			if pause = reclaimPauseRatio * time.Since(startedAt); p.isDiskFull() {
+				pause = 0 // It could outlast each maxYieldDuration.
+			}
 		}
 	}
 }

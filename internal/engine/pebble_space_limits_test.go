@@ -36,7 +36,8 @@ func waitForReclaim(t *testing.T, engine *Pebble, maxSize uint64, failureCount i
 	return nil
 }
 
-func TestReclaimFitsTheBallastOfADiskThatFillsAfterTheStart(t *testing.T) {
+// loadLargeDisk returns an engine with the table sizes of a disk of 100 GiB.
+func loadLargeDisk(t *testing.T) (*Pebble, *smalldisk.FS) {
 	t.Parallel()
 	directory := t.TempDir()
 	disk := smalldisk.New(directory, 100<<30)
@@ -46,10 +47,29 @@ func TestReclaimFitsTheBallastOfADiskThatFillsAfterTheStart(t *testing.T) {
 	engine := openEngine(t, PebbleConfig{Directory: directory, Volume: opened, reclaimDelay: time.Millisecond})
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	loadLastLevel(t, engine, smallDiskKeyCount, func(int) int { return 4 << 10 })
+	return engine, disk
+}
+
+func TestReclaimFitsTheBallastOfADiskThatFillsAfterTheStart(t *testing.T) {
+	engine, disk := loadLargeDisk(t)
 	loadedSize := measureTables(engine)
 	limitFreeSpace(t, engine, disk, 28*mebibyte)
 	deleteEvenKeys(engine)
-	knownbug.Expect(t, waitForReclaim(t, engine, loadedSize/10*6, 3))
+	require.NoError(t, waitForReclaim(t, engine, loadedSize/10*6, 3))
+	for index := range smallDiskKeyCount {
+		_, found := engine.Space(1).Get(formatReclaimKey(index), nil)
+		require.Equal(t, index%2 == 1, found, "key %d", index)
+	}
+}
+
+func TestReclaimFitsTheBallastForDeletionsFromBeforeTheDiskFilled(t *testing.T) {
+	engine, disk := loadLargeDisk(t)
+	loadedSize := measureTables(engine)
+	engine.scheduler.isEnabled.Store(false)
+	deleteEvenKeys(engine)
+	limitFreeSpace(t, engine, disk, 28*mebibyte)
+	engine.scheduler.enable()
+	knownbug.Expect(t, waitForReclaim(t, engine, loadedSize/10*6, 1))
 }
 
 func TestReclaimRunsBesideALevel0CompactionThatDoesNotFit(t *testing.T) {
@@ -73,5 +93,6 @@ func TestReclaimRunsBesideALevel0CompactionThatDoesNotFit(t *testing.T) {
 	limitFreeSpace(t, engine, disk, 9*mebibyte)
 	writeFlushed(engine, deletedKeyCount, func(batch Batch, index int) { batch.Delete(formatReclaimKey(index)) })
 	engine.scheduler.enable()
-	knownbug.Expect(t, waitForReclaim(t, engine, loadedSize-10*mebibyte, 12))
+	require.NoError(t, waitForReclaim(t, engine, loadedSize-10*mebibyte, 12))
+	require.Eventually(t, func() bool { return engine.config.Volume.GetSpace().FreeBytes > 15*mebibyte }, time.Minute, time.Millisecond)
 }

@@ -43,11 +43,11 @@ func (p *Pebble) getSplitKey(storedKey []byte) []byte {
 	return (*keys)[string(storedKey[:shortKeySize])]
 }
 
-// findTableEnd is findSpanEnd, but also ends a table at a split key.
+// findTableEnd is findSpanEnd, but also ends a table at a split key or at one of tableEnds.
 func (p *Pebble) findTableEnd(storedKey []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	policy, end = findSpanEnd(storedKey)
 	if splitKey := p.getSplitKey(storedKey); bytes.Compare(storedKey, splitKey) < 0 {
 		end = splitKey
 	}
-	return policy, end, nil
+	return policy, p.limitTableEnd(storedKey, end), nil
 }

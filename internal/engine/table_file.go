@@ -10,6 +10,7 @@ import (
 
 	"github.com/primakv/primakv/internal/durable"
 	"github.com/primakv/primakv/internal/heaplimit"
+	"github.com/primakv/primakv/internal/volume"
 )
 
 const (
@@ -23,6 +24,9 @@ var tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, t
 
 // Create buffers the writes to a table, which Pebble issues block by block.
 func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == volume.CompactionCategory {
+		f.engine.scheduler.yieldIfRetry(f.engine.waitForMoreSpace)
+	}
 	file, err := f.FS.Create(path, category)
 	if err == nil && isManifest(path) {
 		// Pebble creates the marker that names the manifest before it syncs the directory, so a power loss could keep only the marker.
