@@ -69,6 +69,9 @@ func (f fileSystem) openFile(category vfs.DiskWriteCategory, open func() (vfs.Fi
 }
 
 func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.volume.takePreallocatedFile(path, category) {
+		return f.OpenReadWrite(path, category)
+	}
 	return f.openFile(category, func() (vfs.File, error) { return f.FS.Create(path, category) })
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/test/diskfault/smalldisk"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // fixedUsageFS reports usage, whatever it stores.
@@ -127,13 +126,6 @@ func TestSparseBallastIsAllocatedAgain(t *testing.T) {
 		var status syscall.Stat_t
 		return syscall.Stat(path, &status) == nil && status.Blocks*512 >= 21<<20
 	}, time.Minute, time.Millisecond)
-}
-
-// On ext4, root has then used the reserved blocks, which the freed ones refill first.
-func TestStartUsesTheBallastAfterRootHasFilledTheDisk(t *testing.T) {
-	v, disk := startFullVolume(t)
-	disk.SetCapacity(0)
-	knownbug.Expect(t, writeFile(openVolume(t, disk, v.directory), "manifest", vfs.WriteCategoryUnspecified, make([]byte, 1<<10)))
 }
 
 func TestCapacityOmitsTheFilesOfOtherPrograms(t *testing.T) {

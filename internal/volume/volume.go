@@ -49,8 +49,9 @@ type Volume struct {
 	hasStarted, isStopping atomic.Bool
 	hasLoggedWait          atomic.Bool // Since the last operation that was repeated with success.
 
-	mutex   sync.Mutex // Makes a change of the ballast atomic with the measurement of the free space.
-	ballast *ballast
+	mutex                sync.Mutex // Makes a change of the ballast atomic with the measurement of the free space.
+	ballast              *ballast
+	hasPreallocatedFiles bool // No file is left to replenish. Guarded by mutex.
 
 	// Only measureSpace uses these.
 	damagedBytes, freeBytesAtWalk, ballastTarget int64
@@ -151,6 +152,9 @@ func (v *Volume) measureSpace(mayWalk bool) error {
 	space.ReserveBytes, v.ballastTarget = diskspace.ComputeReserve(v.storedBytes.Load(), logBytes)
 	space.DamagedBytes, space.DataBytes = v.damagedBytes, max(v.storedBytes.Load()-logBytes, 0)
 	v.space.Store(space)
+	if diskspace.GetLevel(space) < diskspace.Full {
+		v.replenishPreallocatedFiles()
+	}
 	return nil
 }
 

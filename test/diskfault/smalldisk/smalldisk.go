@@ -11,6 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// statBlockSize is the unit of st_blocks, in bytes.
+const statBlockSize = 512
+
 // FS is vfs.Default with a limit on the total size of the files in one directory. A write above it is partial, and fails with ENOSPC.
 type FS struct {
 	vfs.FS
@@ -78,13 +81,20 @@ func (d *FS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &limitedFile{File: file, disk: d}, nil
+	limited := &limitedFile{File: file, disk: d}
+	var status syscall.Stat_t
+	if syscall.Fstat(int(file.Fd()), &status) == nil && status.Size == 0 {
+		limited.preallocatedSize = status.Blocks * statBlockSize
+	}
+	return limited, nil
 }
 
 type limitedFile struct {
 	vfs.File
 	disk        *FS
 	writeOffset int64
+	// preallocatedSize is the bytes of blocks that the file had while it was empty. Writes to them need no space.
+	preallocatedSize int64
 }
 
 func (f *limitedFile) Write(data []byte) (int, error) {
@@ -101,7 +111,7 @@ func (f *limitedFile) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	size := int64(len(data))
-	missingSize := f.disk.allocateSpace(min(max(offset+size-info.Size(), 0), size))
+	missingSize := f.disk.allocateSpace(min(max(offset+size-max(info.Size(), f.preallocatedSize), 0), size))
 	count, err := f.File.WriteAt(data[:size-missingSize], offset)
 	if err == nil && missingSize > 0 {
 		err = &fs.PathError{Op: "write", Path: info.Name(), Err: syscall.ENOSPC}
