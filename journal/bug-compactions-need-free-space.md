@@ -1,22 +1,42 @@
-# A disk can be too full to free its own space (open)
+# A disk can be too full to free its own space (partly open)
 
 **Found by** the developers, in [measurements of full disks](full-disk.md). Each case needs another program, or an earlier release, to have taken the reserve. More disk space ends each.
 
-| case | how it shows | test, an expected failure |
+| case | how it showed | test |
 | --- | --- | --- |
-| The disk fills after the node's start. | With 28 MiB free, deleting every second key of an 80 MiB replica frees nothing. | `TestReclaimFitsTheBallastOfADiskThatFillsAfterTheStart` |
-| A compaction of level 0 does not fit. | Another replica's deletions, whose compaction fits, free nothing. Without that level 0, they do. | `TestReclaimRunsBesideALevel0CompactionThatDoesNotFit` |
-| The disk holds a log and has no reserve. | With 5 MiB free, a deletion is still refused after 30 s. | `TestDiskThatHoldsOnlyALogAdmitsADeletion` |
+| The disk fills after the node's start. | With 28 MiB free, deleting every second key of an 80 MiB replica freed nothing. | `TestReclaimFitsTheBallastOfADiskThatFillsAfterTheStart` |
+| A compaction of level 0 does not fit. | Another replica's deletions, whose compaction fits, freed nothing. | `TestReclaimRunsBesideALevel0CompactionThatDoesNotFit` |
+| Open: the deletions were flushed before the disk filled. | As in the first case. | `TestReclaimFitsTheBallastForDeletionsFromBeforeTheDiskFilled`, an expected failure |
+| Open: the disk holds a log and has no reserve. | With 5 MiB free, a deletion is still refused after 30 s. | `TestDiskThatHoldsOnlyALogAdmitsADeletion`, an expected failure |
 
-**Causes.** The size of the base level bounds a compaction, and Pebble takes it only at opening, when the disk was still large.
-Pebble v2.1.7 prefers any compaction by score to a manual one (`pickAnyCompaction`), and avoids the inputs of a failed one only below level 0 (`RecordError`).
-A log is released only after checkpoints that store its content again, and a segment holds the entries of all replicas.
+## One table of deletions rewrote a whole replica
 
-**Why they are open.** None of these designs was attempted.
+**Cause.** The size of the base level bounds a compaction, and Pebble takes it only at opening, when the disk was still large.
+
+**Fix.** Pebble asks `SpanPolicyFunc` for the end of each new table. Below 2/3 of the reserve, a table now ends where it would overlap more than a quarter of the free space in any level, or at least one table.
+
+**Cost.** On such a disk, a flush can write up to about 64 more tables. To keep that bound, a part has at least 1/32 of the store, which may not fit if one replica holds most of a very large store.
+
+**Open.** A table that is already wide stays so, because Pebble cannot compact a part of one. `IngestAndExcise` could rewrite one range at a time. That was not attempted: it must exclude the range's writes and open views, and a mistake loses data.
+
+## A compaction that did not fit starved the others
+
+**Cause.** Pebble v2.1.7 prefers any compaction by score to a manual one (`pickAnyCompaction`), and avoids the inputs of a failed one only below level 0 (`RecordError`).
+
+**Fix.** The retry releases its slot before its first output, so that Pebble picks others. It continues once the free space has grown by a quarter, or after 10 s. It cannot wait for longer:
+a compaction references the version at its start (`c.version.Ref`), so the space that the others free appears only when it ends.
+
+**Failed attempt.** A wait of 1 s freed 3 of the 10 MiB that the test expects. Six compactions of one replica failed in turn, and the reclaim paused for twice the time that it had waited behind them. It no longer pauses on a full disk.
+
+**Cost.** Obsolete tables stay for up to 10 s longer while a retry waits. At most eight retries wait, so more than eight that do not fit can still starve the others. No test covers that.
+
+## A directory that holds only a log (open)
+
+A log is released only after checkpoints that store its content again, and a segment holds the entries of all replicas. No change was attempted, since each of these designs fails on paper.
 
 | design | objection |
 | --- | --- |
-| Rewrite one key range at a time with `IngestAndExcise`. | It must exclude the range's writes and open views, and a mistake loses data. |
-| Always use the smallest base level. | It slows every large store. |
-| Suspend a compaction that is picked again, so that Pebble picks others. | Only eight may be suspended, and each replica can have one that does not fit. |
-| Checkpoint in parts, and release each segment after its part. | It needs another format of checkpoints, for directories that no current release produces by itself. |
+| Checkpoint in parts, and release each segment after its part. | Live values take as much space in tables as in the log, so 5 MiB stay 5 MiB, below the 16 MiB that admit a write. It also needs another format of checkpoints. |
+| Admit deletions below 16 MiB. | The test would pass, but nothing is freed until the remaining data of every replica fits a checkpoint. A queue cannot get there, because a claim writes the payload again. The deletions would take the space with which the node still decides transactions and serves reads. |
+
+Both together might drain such a directory, so this is no proof that it cannot be done.

@@ -96,6 +96,6 @@ The first run after the change showed no gain, and Pebble's range deletions were
 
 - A drain makes about 1% of the reserve in payloads per second: 3.2 MiB/s on 2 GiB, and less if another program has taken a part of the reserve. A read that times out behind a paced transaction's lock does not name the disk.
 - A program that keeps writing takes what the node frees, and so its ballast.
-- Pebble picks a compaction of level 0 that does not fit again and again, before others. [Tests show this](bug-compactions-need-free-space.md).
+- The compaction of a table that was written before the disk filled [may not fit](bug-compactions-need-free-space.md).
 - A follower that catches up by the log is not paced. If its peers are full too, it [stops at 4 MiB](bug-follower-blocks-beside-full-peers.md), and then needs more space or an empty directory.
 - A directory that an earlier release has filled has no reserve, and its log is released only after checkpoints that need as much space again.
