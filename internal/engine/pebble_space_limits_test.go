@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,10 @@ import (
 
 // limitFreeSpace acts as another program that leaves freeBytes, including the ballast.
 func limitFreeSpace(t *testing.T, engine *Pebble, disk *smalldisk.FS, freeBytes int64) {
+	require.Eventually(t, func() bool { // Pebble deletes obsolete tables in the background.
+		paths, err := filepath.Glob(filepath.Join(engine.config.Directory, "*"+tableExtension))
+		return err == nil && len(paths) == len(slices.Concat(engine.listLevels()...))
+	}, time.Minute, time.Millisecond)
 	disk.SetCapacity(int64(measureTables(engine)) + freeBytes)
 	require.NoError(t, disk.Remove(filepath.Join(engine.config.Directory, volume.BallastFileName)))
 	require.Eventually(t, func() bool { return engine.config.Volume.GetSpace().FreeBytes <= freeBytes }, time.Minute, time.Millisecond)
