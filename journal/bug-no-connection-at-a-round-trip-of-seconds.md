@@ -1,0 +1,12 @@
+# Nodes cannot connect at a round trip above 2 s (open)
+
+**Found by** an independent tester (a model) of [the elections at such a distance](bug-no-leader-at-a-round-trip-of-seconds.md), who delayed every packet between real processes.
+
+**How it shows.** At 2.5 s no group has a leader, also 120 s after a restart. At 1.5 s all have one. The manual had just raised its promise from 1 s to 3 s, on the evidence of tests without the transport.
+
+**Cause.** A dial has 2 s, a connection closes after 2 s without an acknowledgment, and the two round trips of a TLS handshake have 5 s.
+
+**Why it is open.** No fix was tried. The first two limits keep TCP's backoff from prolonging a healed partition, so raising them would slow a common recovery for a rare distance.
+A fix must derive all three from a peer's round trip, which is unknown before the first connection. The manual now states the limit. The previous release promised 1 s, which holds.
+
+**Test.** `TestNodesConnectAtARoundTripOfThreeSeconds` is an expected failure. It shows only the handshake's limit, since the others need a delay below TCP.
