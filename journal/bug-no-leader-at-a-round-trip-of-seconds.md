@@ -10,5 +10,6 @@
 
 **Limits.** Four faults on 3 and 5 voters passed at 1.5, 2 and 3 s with 8 seeds each, in virtual time and without clients, whose own timeouts were not tested at that distance.
 At 5 s, one of 8 runs still had elections 3 minutes after a power loss with a lost disk. That was not examined.
+Real nodes [cannot connect above 2 s](bug-no-connection-at-a-round-trip-of-seconds.md).
 
 **Tests.** `TestElectionConvergesAtARoundTripOfThreeSeconds` failed before. `TestGroupRecoversFromFaultsAtARoundTripOfSeconds` has the faults.

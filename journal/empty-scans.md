@@ -26,4 +26,8 @@ Three alternating runs on 4 shared CPUs, 3 nodes and tmpfs were within their noi
 before and 13,200 to 20,700 after, in the second interval of 2 s. `bench wakeup --workers 1000 --tenants 1 --rate 1500` had a p50 of 8.5, 10.9
 and 9.8 ms before, and 6.8, 10.9 and 8.3 ms after, with 0.50 attempts per transaction instead of 0.69.
 
+Each scan needs an answer from after its own start, so a polling scanner causes up to one query per undecided transaction in its range every 10 ms.
+In one run on 3 shared CPUs, beside 100, 1,000 and 5,000 prepared inserts, an empty scan had a p50 of 10, 10 and 24 ms, and 0.4 ms in the previous release.
+The p50 of another client's commits on that shard went from 1.7 to 1.4 ms, from 1.7 to 3.3 ms, and from 3.1 to 6.8 ms. None failed. Fewer queries would need a batched request, or longer scans.
+
 **What remains.** A page with entries [waits only for inserts](bug-claim-passes-an-acknowledged-enqueue.md), so it may omit an older entry whose holder has just aborted.

@@ -13,6 +13,7 @@ The freeze lists the survivors, and the command renews it every 2 s. After 15 s 
 2. If none has started, none ever will, and the node withdraws the promise as the command does after a void plan. No node is retired.
 3. Otherwise the map has already retired the lost nodes. The node runs an ordinary recovery without confirmations, which changes nothing unless it is provably lossless.
 
+Several interrupted runs are [undone from the latest](bug-second-interrupted-recover-freezes-the-cluster.md). A takeover [inherits the shards](bug-takeover-reopens-a-refuted-shard.md) that rest on a confirmation.
 A takeover beside a command that is only stalled is a second run. It makes the command fail, and is as safe as two commands.
 A command that leaves shards closed on purpose tells the survivors so. A takeover is not taken over, so no failure starts generations in a loop.
 
