@@ -48,6 +48,16 @@ func TestSingleNodeRefusesStaleCopyThatIncludesItsRuntimeDirectory(t *testing.T)
 	restartNode(t, config)
 }
 
+func TestSecondMarkerAloneRevealsAStaleCopy(t *testing.T) {
+	config := restoreStaleVolume(t)
+	require.NoError(t, os.RemoveAll(config.PersistentMarkerDirectory))
+	for range 2 { // A refusal keeps the marker.
+		_, err := Start(config)
+		require.ErrorIs(t, err, multiraft.ErrLostEntries)
+		require.ErrorContains(t, err, config.SecondRuntimeDirectory)
+	}
+}
+
 func TestCloneWithItsOwnRuntimeDirectorySharesNoMarker(t *testing.T) {
 	config := restoreStaleVolume(t)
 	config.RuntimeDirectory = t.TempDir()
