@@ -1,4 +1,4 @@
-# A backup from a slow disk did not finish (fixed for cached keys) (open)
+# A backup from a slow disk did not finish
 
 **Found by** a developer (a model), who measured the remainder of [bug-backup-under-write-load.md](bug-backup-under-write-load.md).
 
@@ -23,12 +23,18 @@ to it. The link is the existing `skipLink` with its existing invariant, so the s
 **Failed attempt.** The first version skipped the records from which a preload estimates the sizes of values, so a scan of 200 large values made 10,094 reads, above its test's limit of 3,200.
 A skip now passes on the size of the value that its record replaced.
 
+**Fix for uncached keys.** Eviction and a restart lost that address. From cluster version 5, a data key stores it after its state, a load restores it, and a rollback from the engine begins there.
+The checkpoint of a blind write reads the stored state anyway, and continues its chain. A state without the address implies its own last record, so a key with one recent write stores nothing more.
+A scan of 2,048 keys with 8 later versions read the engine 16,416 times before, and 45,753 times with an eviction after each write. It now stays within twice and 1.1 times the reads for 2 versions.
+This adds about 15 bytes to a data key with several writes above the safe point. The runs in the table were not repeated, and the effect on throughput was not measured.
+
 **What remains.**
 
-- Eviction and a restart lose the address. The last row has such keys, and its reads also saturated the node's preloads; the two effects were not separated. A fix needs the address in the stored key state, which is a change of format.
+- A key that is written blindly, checkpointed, and written again before its eviction keeps the blind write as its start. Each such period in the cache costs a scan up to three more reads. A restart does the same to a deferred item.
+- The reads in the last row also saturated the node's preloads; that effect was not separated.
 - A link serves only snapshots below its target, so it does not help a backup while a much older snapshot holds the safe point.
 - A checkpoint looks up the bases of blind writes one at a time. With overwrites of all keys at 8 ms, writes took up to 28 s before the fixes of this day, and up to 47 s in a longer run after them. At 1 ms, they took up to 7 s.
   [checkpoint-lookups.md](checkpoint-lookups.md) attributes that to overload.
 
 **Tests.** `TestReadsOfAnOldScanOfCachedKeysDoNotGrowWithLaterVersions` failed with `"3141" is not less than or equal to "1343"`. `TestOldScanOfLargeValuesWithSkipLinksReadsFewOthers` covers the failed attempt.
-`TestReadsOfAnOldScanDoNotGrowWithLaterVersions` is still an expected failure. Its records get no links, because they stay resident while it writes them, and its scan finds no key cached.
+`TestReadsOfAnOldScanDoNotGrowWithLaterVersions` and `TestReadsOfAnOldScanOfEvictedKeysDoNotGrowWithLaterVersions` cover uncached keys. `TestScansThatSkipToStoredChainStartsMatchAResidentStore` fails if the minimum omits a late delta, and hangs if it omits the stored one.

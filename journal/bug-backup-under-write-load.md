@@ -30,6 +30,6 @@ files in the page cache. The 128 writers exceed what one node sustains there: wi
 
 **What remains.** `c` is still one read of a chunk, and two lookups for a write to an uncached key. From a slow disk, `cw` can exceed 1 at a rate that the node sustains;
 that was not measured. A constant cost per key needs a stored link from each key to its oldest needed record, and a lookup for each item that a checkpoint writes. That was not attempted.
-[bug-backup-from-slow-disk.md](bug-backup-from-slow-disk.md) has later measurements, and a fix for cached keys.
+[bug-backup-from-slow-disk.md](bug-backup-from-slow-disk.md) has later measurements, and the later fixes.
 
-**Tests.** `TestOldScanRollsBackEachCachedKeyOnce`, `TestMeasuredSizeOfAPreloadDoesNotGrowWithLaterVersions`. `TestReadsOfAnOldScanDoNotGrowWithLaterVersions` is an expected failure.
+**Tests.** `TestOldScanRollsBackEachCachedKeyOnce`, `TestMeasuredSizeOfAPreloadDoesNotGrowWithLaterVersions`.

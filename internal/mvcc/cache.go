@@ -105,7 +105,7 @@ func (c *cache) update(current *item, state keyState) {
 func (c *cache) replace(current *item, queue *segmentQueue, state keyState) *item {
 	address := c.addresses[current.slot]
 	created := c.allocate(queue, current.slot, current.key(), state)
-	created.blindWrite, created.chainStart, created.writeCount = current.blindWrite, current.chainStart, current.writeCount
+	created.blindWrite, created.writeCount = current.blindWrite, current.writeCount
 	c.hashed.move(current.key(), address, c.addresses[current.slot])
 	c.release(address)
 	return created

@@ -92,14 +92,15 @@ func (s *Store) BeginCheckpoint(state []byte) (write func(engine.Batch), end fun
 	undo := s.undo.beginCheckpoint(s.safePoint)
 	primary, secondary := s.primaryOutcomes.beginCheckpoint(), s.secondaryOutcomes.beginCheckpoint()
 	items := &itemWriter{
-		space:            s.space,
-		blockSize:        s.budget.blockSize,
-		checkpointNumber: s.checkpointCount,
-		safePoint:        s.safePoint,
-		firstUndo:        makeUndoAddress(undo.keepFrom, 0),
-		deferral:         deferral,
-		segments:         s.cache.freeze(),
-		extraBytes:       extraBytes,
+		space:             s.space,
+		blockSize:         s.budget.blockSize,
+		checkpointNumber:  s.checkpointCount,
+		safePoint:         s.safePoint,
+		firstUndo:         makeUndoAddress(undo.keepFrom, 0),
+		deferral:          deferral,
+		segments:          s.cache.freeze(),
+		extraBytes:        extraBytes,
+		storesChainStarts: s.allowsStateParts,
 	}
 	writeManifest := s.beginManifest(state)
 

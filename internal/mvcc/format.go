@@ -20,7 +20,7 @@ const (
 	// this prefix precedes dataPrefix.
 	deferredCopyPrefix = 'b'
 	deferredPrefix     = 'c' // + checkpoint, index: a block of dirty items that the checkpoint did not write back.
-	dataPrefix         = 'd' // + key: a keyState.
+	dataPrefix         = 'd' // + key: a keyState, and from cluster version 5 an optional chainStart.
 	lockValuePrefix    = 'l' // + start timestamp, index: a value of an undecided transaction.
 	manifestPrefix     = 'm' // The counters of the store and the caller's state. + index: a part of that state.
 	// + the highest StartTS: an outcomeBlock. The following prefix holds late outcomes by StartTS.
@@ -64,12 +64,13 @@ type keyState struct {
 	undo     undoAddress // The record of the last write. Invariant: 0 if and only if commitTS is 0.
 	isLive   bool
 	value    []byte
+	start    chainStart
 }
 
 // trim returns the state without the history that no read at or above safePoint needs.
 func (k keyState) trim(safePoint Timestamp) keyState {
 	if k.commitTS <= safePoint {
-		k.commitTS, k.undo = 0, 0
+		k.commitTS, k.undo, k.start = 0, 0, chainStart{}
 	}
 	return k
 }
@@ -89,9 +90,22 @@ func appendKeyState(buffer []byte, state keyState) []byte {
 	return appendBytes(buffer, state.value)
 }
 
+// appendChainStart follows appendKeyState in the record of a data key. It omits a start that readKeyState implies.
+func appendChainStart(buffer []byte, state keyState) []byte {
+	if state.start.address == state.undo {
+		return buffer
+	}
+	return appendUvarints(buffer, uint64(state.start.address), state.start.minCommitTS)
+}
+
+// decodeKeyState decodes the record of a data key or of a base.
 func decodeKeyState(record []byte) keyState {
 	input := decoder(record)
-	return input.readKeyState()
+	state := input.readKeyState()
+	if len(input) > 0 {
+		state.start = chainStart{address: undoAddress(input.readUvarint()), minCommitTS: input.readUvarint()}
+	}
+	return state
 }
 
 func encodeFlag(isSet bool, flag byte) byte {
@@ -140,6 +154,7 @@ func (d *decoder) readKeyState() keyState {
 	state := keyState{isLive: flags&stateIsLive != 0}
 	if flags&stateHasHistory != 0 {
 		state.commitTS, state.undo = d.readUvarint(), undoAddress(d.readUvarint())
+		state.start = chainStart{address: state.undo, minCommitTS: state.commitTS}
 	}
 	state.value = d.readBytes()
 	return state

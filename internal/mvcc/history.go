@@ -21,6 +21,13 @@ type rollback struct {
 
 func (r *rollback) isComplete(ts Timestamp) bool { return r.state.commitTS <= ts }
 
+// skipToChainStart may precede the first record, or follow the read of a base.
+func (r *rollback) skipToChainStart(ts Timestamp) {
+	if r.state.start.minCommitTS > ts {
+		r.state.undo = r.state.start.address
+	}
+}
+
 // applyRecord undoes the next record, and skips no record at or below floor. It returns true if the
 // write was blind, in which case the caller sets state to its base.
 func (r *rollback) applyRecord(record *undoRecord, ts Timestamp, floor undoAddress) (needsBase bool) {
@@ -162,6 +169,7 @@ func (h *historyReader) startRollbacks(rollbacks []*storedRollback) {
 	for index, r := range rollbacks {
 		r.index, r.size = index, len(r.state.value)
 		h.size += r.size
+		r.skipToChainStart(h.ts)
 	}
 	h.rollbacks = rollbacks
 	h.pending = slices.DeleteFunc(slices.Clone(rollbacks), func(r *storedRollback) bool { return r.isComplete(h.ts) })
@@ -225,6 +233,7 @@ func (h *historyReader) applyNextRecord(r *storedRollback) bool {
 	}
 	if record := decodeUndoRecord(data[offset:]); r.applyRecord(&record, h.ts, 0) {
 		r.state = readBlindBase(h.space, r.key, r.state.undo)
+		r.skipToChainStart(h.ts)
 		h.readCount++
 	} else if r.isComplete(h.ts) {
 		r.state.value = bytes.Clone(r.state.value) // It aliases a whole chunk.

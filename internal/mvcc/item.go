@@ -15,7 +15,7 @@ const (
 // 0 a key that was looked up and is absent.
 //
 // While its segment is frozen, the checkpoint's write function owns status and mayBeStored, the
-// loop owns chainStart, writeCount, isReferenced and isMarkedEmpty, and all other bytes are read-only.
+// loop owns writeCount, isReferenced and isMarkedEmpty, and all other bytes are read-only.
 type item struct {
 	commitTS   Timestamp
 	undo       undoAddress
@@ -54,11 +54,12 @@ func (i *item) value() []byte {
 }
 
 func (i *item) state() keyState {
-	return keyState{commitTS: i.commitTS, undo: i.undo, isLive: i.isLive, value: i.value()}
+	return keyState{commitTS: i.commitTS, undo: i.undo, isLive: i.isLive, value: i.value(), start: i.chainStart}
 }
 
 func (i *item) setState(state keyState) {
 	i.commitTS, i.undo, i.isLive, i.valueLength = state.commitTS, state.undo, state.isLive, uint32(len(state.value))
+	i.chainStart = state.start
 	copy(i.value(), state.value)
 }
 

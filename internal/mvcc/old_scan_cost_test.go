@@ -2,13 +2,10 @@ package mvcc
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -22,8 +19,11 @@ func makeOldScanValue(index int, ts Timestamp) []byte {
 
 // openOverwrittenStore returns a store with an empty cache. Each key has a version at timestamp 1, and laterVersionCount
 // later ones, which arrived in a random order of keys.
-func openOverwrittenStore(laterVersionCount int) (*Store, *countingSpace) {
+func openOverwrittenStore(laterVersionCount int, options ...func(*Store)) (*Store, *countingSpace) {
 	store, space := openStore(16 << 10) // The checkpoint defers no item, so Open caches none.
+	for _, option := range options {
+		option(store)
+	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for ts := Timestamp(1); ts <= Timestamp(1+laterVersionCount); ts++ {
 		for _, index := range random.Perm(oldScanKeyCount) {
@@ -94,12 +94,41 @@ func TestReadsOfAnOldScanOfCachedKeysDoNotGrowWithLaterVersions(t *testing.T) {
 
 func TestReadsOfAnOldScanDoNotGrowWithLaterVersions(t *testing.T) {
 	countReads := func(laterVersionCount int) int {
-		store, space := openOverwrittenStore(laterVersionCount)
+		store, space := openOverwrittenStore(laterVersionCount, (*Store).AllowStateParts)
 		return countOldScanReads(t, store, space, ScanOptions{ExpectedCount: maxFillKeys})
 	}
-	var violation error
-	if initialCount, laterCount := countReads(2), countReads(8); laterCount > 2*initialCount {
-		violation = fmt.Errorf("the scan reads the engine %d times with 2 later versions per key, and %d times with 8", initialCount, laterCount)
+	require.LessOrEqual(t, countReads(8), 2*countReads(2))
+}
+
+func TestReadsOfAnOldScanOfEvictedKeysDoNotGrowWithLaterVersions(t *testing.T) {
+	for name, isBlind := range map[string]func(ts Timestamp) bool{
+		"blind writes":     func(Timestamp) bool { return true },
+		"reads and writes": func(Timestamp) bool { return false },
+		"both":             func(ts Timestamp) bool { return ts%2 == 0 },
+	} {
+		countReads := func(laterVersionCount int) int {
+			store, space := openStore(16 << 10)
+			random := rand.New(rand.NewPCG(1, 1))
+			for ts := Timestamp(1); ts <= Timestamp(1+laterVersionCount); ts++ {
+				store.AllowStateParts()
+				for _, index := range random.Perm(oldScanKeyCount) {
+					if !isBlind(ts) {
+						store.Get(formatKey(index), maxReadTS)
+					}
+					store.Put(formatKey(index), makeOldScanValue(index, ts), ts)
+				}
+				store.SetSafePoint(1)
+				store = reopenStore(store)
+			}
+			store.budget.limit = ampleLimit
+			return countOldScanReads(t, store, space, ScanOptions{ExpectedCount: maxFillKeys})
+		}
+		require.LessOrEqual(t, countReads(8), countReads(2)*11/10, name)
 	}
-	knownbug.Expect(t, violation)
+}
+
+func TestDataKeysHaveNoChainStartBeforeVersion5(t *testing.T) {
+	store, _ := openOverwrittenStore(2)
+	record, _ := store.space.Get(appendDataKey(nil, formatKey(0)), nil)
+	require.Equal(t, appendKeyState(nil, decodeKeyState(record)), record)
 }

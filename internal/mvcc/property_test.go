@@ -309,6 +309,7 @@ func (m *machine) advanceCheckpoint() {
 		return
 	}
 	state, captured := fmt.Append(nil, m.now), m.model.clone()
+	m.store.allowsStateParts = m.now%4 != 0 // Data keys with and without a chainStart must mix.
 	write, end := m.store.BeginCheckpoint(state)
 	batch := m.space.NewBatch()
 	waitForWrite := func() { write(batch) }

@@ -12,7 +12,7 @@ import (
 // statePartSize is the size, in bytes, of each part but the last. A state up to that size stays in the manifest.
 const statePartSize = 64 << 10
 
-// AllowStateParts lets the following checkpoints use splitFormatVersion, which belongs to cluster version 5.
+// AllowStateParts lets the following checkpoints use splitFormatVersion and store each chainStart, which belong to cluster version 5.
 func (s *Store) AllowStateParts() { s.allowsStateParts = true }
 
 func makeStatePartKey(index int) engine.DuplicatedKey {

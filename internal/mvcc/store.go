@@ -160,7 +160,8 @@ func (s *Store) updateItem(current *item, next keyState, record undoRecord) {
 	if span := getSkipSpan(current.writeCount); span > 0 && isFrequentlyWritten(current.commitTS, next.commitTS, s.safePoint) {
 		record.skip = s.undo.buildSkip(&record, span, s.safePoint)
 	}
-	start := &current.chainStart
+	next.start = current.chainStart
+	start := &next.start
 	start.minCommitTS = min(start.minCommitTS, record.commitTS)
 	if record.skip.target == 0 && start.minCommitTS > s.safePoint && !s.undo.isResident(start.address) {
 		record.skip = skipLink{target: start.address, minCommitTS: start.minCommitTS}
@@ -178,6 +179,7 @@ func (s *Store) insertItem(key []byte, next keyState, record undoRecord) {
 	position := s.cache.ordered.seek(key)
 	record.isBlind = position.getGapSince() > s.safePoint
 	next.undo = s.undo.append(&record, next.commitTS)
+	next.start = chainStart{address: next.undo, minCommitTS: record.commitTS}
 	inserted := s.cache.insert(&position, key, next, statusDirty, record.isBlind)
 	if record.isBlind {
 		inserted.blindWrite = next.undo

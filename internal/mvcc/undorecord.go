@@ -16,15 +16,16 @@ type undoRecord struct {
 // skipLink points from a record to an older one of its chain. The zero value is no link.
 type skipLink struct {
 	target      undoAddress
-	minCommitTS Timestamp // Over the records from the link's owner to target, inclusive.
+	minCommitTS Timestamp // Over the records from the link's owner to target, inclusive, or else that of a chainStart.
 	distance    uint64    // In records. It is 0 in a link to a chainStart, which buildSkip does not follow.
 }
 
-// chainStart is an early record of a cached key. Once it is no longer resident, new records link to it, so a read at a
-// pinned safe point skips the writes between them. The zero value is none. See journal/bug-backup-from-slow-disk.md.
+// chainStart is an early record of a key. A rollback from the engine begins there, and new records link to it once it is no longer
+// resident, so a read at a pinned safe point skips the writes between them. The zero value is none. See journal/bug-backup-from-slow-disk.md.
 type chainStart struct {
 	address undoAddress
-	// minCommitTS is over that record and all later ones. Once the safe point reaches it, the next write becomes the start.
+	// minCommitTS is at most the commitTS of the state after that record, and of each later record. A rollback to a lower
+	// timestamp therefore reaches address, and reapplies no delta on the way. Once the safe point reaches it, the next write becomes the start.
 	minCommitTS Timestamp
 }
 

@@ -25,14 +25,15 @@ const maxBaseSampleCount = 3
 // Writing back a blind write above the safe point copies the stored value that it replaces, its base. The store
 // has not counted those bytes, so an item is also deferred if its base exceeds extraBytes or is unreadable.
 type itemWriter struct {
-	space            engine.Space
-	blockSize        int
-	checkpointNumber uint64
-	safePoint        Timestamp
-	firstUndo        undoAddress // All earlier records have expired.
-	deferral         deferralPolicy
-	segments         []*segment
-	extraBytes       int // Limits the copied bases, and separately the purged keys.
+	space             engine.Space
+	blockSize         int
+	checkpointNumber  uint64
+	safePoint         Timestamp
+	firstUndo         undoAddress // All earlier records have expired.
+	deferral          deferralPolicy
+	segments          []*segment
+	extraBytes        int // Limits the copied bases, and separately the purged keys.
+	storesChainStarts bool
 
 	// The results.
 	cleanedBytes    []int // By index in segments.
@@ -157,31 +158,46 @@ func (w *itemWriter) tryWriteBack(batch engine.Batch, current *item) bool {
 		}
 		return true
 	}
-	if w.needsBase(current) && !w.tryCopyBase(batch, current) {
-		return false
+	state := current.state().trim(w.safePoint)
+	if w.needsBase(current) {
+		stored, isCopied := w.tryCopyBase(batch, current)
+		if !isCopied {
+			return false
+		}
+		// If the item's start is its blind write, its minCommitTS covers every record after the stored state.
+		if state.start.address == current.blindWrite && stored.minCommitTS > w.safePoint {
+			state.start = chainStart{address: stored.address, minCommitTS: min(stored.minCommitTS, state.start.minCommitTS)}
+		}
 	}
 	current.mayBeStored = true
-	w.recordBuffer = appendKeyState(w.recordBuffer[:0], current.state().trim(w.safePoint))
+	w.recordBuffer = appendKeyState(w.recordBuffer[:0], state)
+	if w.storesChainStarts && state.start.minCommitTS > w.safePoint {
+		w.recordBuffer = appendChainStart(w.recordBuffer, state)
+	}
 	batch.Set(w.keyBuffer, w.recordBuffer)
 	return true
 }
 
-// tryCopyBase requires the data key of current in keyBuffer.
-func (w *itemWriter) tryCopyBase(batch engine.Batch, current *item) bool {
+// tryCopyBase requires the data key of current in keyBuffer. It returns the chainStart of the state under that key.
+func (w *itemWriter) tryCopyBase(batch engine.Batch, current *item) (start chainStart, ok bool) {
 	if w.baseBytes >= w.extraBytes {
 		w.postponedBytes += int(current.size)
-		return false
+		return chainStart{}, false
 	}
 	base, err := w.stored.readRecord(w.keyBuffer, current.state())
 	if err != nil {
 		w.unreadableBytes += int(current.size)
-		return false
+		return chainStart{}, false
 	}
-	if base != nil && decodeKeyState(base).undo < current.blindWrite {
+	if base == nil {
+		return chainStart{}, true
+	}
+	stored := decodeKeyState(base)
+	if stored.undo < current.blindWrite {
 		batch.Set(makeBaseKey(current.blindWrite), base)
 		w.baseBytes += len(base)
 	}
-	return true
+	return stored.start, true
 }
 
 // writePurgeLists records which of the written items are stored tombstones. The lists expire with the
