@@ -16,3 +16,5 @@
 `TestCountsIncludeTheFirstLegacyWriteToANewQueue` is an expected failure for the limit.
 
 **Cost.** On a queue with the flag, `GetCounts` sends a scan to each shard, and waits for all shards and for the locks of first-version writers of any tenant. Nothing removes the flag.
+An unavailable shard may hold the counter of a new partition, so an exact count cannot do without it. The migrated case of `TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage` required a count there,
+and failed. It is now the expected failure `TestMigratedQueueOfTheFirstVersionIsCountedInAnOutage`, in which a wrong count still fails the test.

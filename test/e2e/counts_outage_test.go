@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
+	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/legacyqueue"
 	"github.com/primakv/primakv/test/slowtest"
 )
@@ -134,6 +136,8 @@ func TestCountsFailIfAReadableCounterContradictsTheDiscoveryMarker(t *testing.T)
 	require.NoError(t, countFirstVersionJobsInOutage(t, true, true))
 }
 
+var errWrongCount = errors.New("GetCounts returned a wrong count")
+
 // countOneJobInOutage stores the marker of layout version 1, and then enqueues one job enqueueCount times, as the first version did, into partition
 // of a tenant that satisfies isSuitable. It returns an error if GetCounts of a new Queue succeeds with another count than 1 in an outage,
 // or if it fails although isMigrated.
@@ -164,6 +168,9 @@ func countOneJobInOutage(t *testing.T, partition, enqueueCount int, isMigrated b
 	}
 	if isMigrated {
 		require.NoError(t, newPartitionedQueue(t, tenant, 1).Migrate(newContext(t), client))
+		counts, err := getCounts(newContext(t))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, counts[jobqueue.Ready])
 	}
 	waitUntil(t, "all locks are resolved", func() bool { return len(collectValues(t, client.ListLocks(t.Context()))) == 0 })
 	killNodes(t, cluster, nodeIndexes)
@@ -175,7 +182,7 @@ func countOneJobInOutage(t *testing.T, partition, enqueueCount int, isMigrated b
 	} else if err != nil {
 		return err
 	} else if counts[jobqueue.Ready] != 1 {
-		return fmt.Errorf("GetCounts returned %d ready jobs, expected 1 or an error", counts[jobqueue.Ready])
+		return fmt.Errorf("%w: %d ready jobs, expected 1 or an error", errWrongCount, counts[jobqueue.Ready])
 	}
 	return nil
 }
@@ -202,9 +209,18 @@ func TestCountsIncludeFirstVersionPartitionsAddedAfterTheDiscovery(t *testing.T)
 func TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	for _, isMigrated := range []bool{false, true} {
-		require.NoError(t, countOneJobInOutage(t, 0, 2, isMigrated, func(tenant string, isAvailable func(string) bool) bool {
-			return !isAvailable("{r0:" + tenant + "}")
-		}), "isMigrated is %v", isMigrated)
-	}
+	require.NoError(t, countOneJobInOutage(t, 0, 2, false, isReadyIndexUnavailable))
+}
+
+// See journal/bug-counts-omit-a-first-version-partition.md.
+func TestMigratedQueueOfTheFirstVersionIsCountedInAnOutage(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	err := countOneJobInOutage(t, 0, 2, true, isReadyIndexUnavailable)
+	require.NotErrorIs(t, err, errWrongCount)
+	knownbug.Expect(t, err)
+}
+
+func isReadyIndexUnavailable(tenant string, isAvailable func(string) bool) bool {
+	return !isAvailable("{r0:" + tenant + "}")
 }
