@@ -87,5 +87,6 @@ func (t *Table) checkSearches(w *watch) bool {
 	}
 	// Later searches do not count, or a busy range would never be confirmed.
 	w.awaitedSearch = cmp.Or(w.awaitedSearch, w.watched.requestedSearch)
-	return w.watched.completedSearch >= w.awaitedSearch
+	// The awaited search may have offered an entry to a watch that has ended since. Offers go to the oldest watch, so w is not passed forever.
+	return w.watched.completedSearch >= max(w.awaitedSearch, w.watched.reofferSearch)
 }

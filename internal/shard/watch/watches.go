@@ -60,6 +60,7 @@ type watchedRange struct {
 	isOfferDeferred bool
 	// The searches for entries are numbered from 1. completedSearch is the highest one that has ended.
 	requestedSearch, completedSearch uint64
+	reofferSearch                    uint64        // The latest search that the end of an offer has requested.
 	repeatedKey                      string        // That of the latest offer that RepeatOffer has passed on.
 	nextDueCheckAt                   time.Duration // 0 unless the range is in Table.dueChecks.
 	nextDueAt                        time.Duration // With nextDueCheckAt: the earliest time of an entry that a search has found not due.
@@ -200,6 +201,9 @@ func (t *Table) removeWatch(w *watch) {
 	} else if w.offeredKey != "" {
 		t.offers.Delete(w.offeredKey)
 		t.NotifyKey(w.offeredKey, 0)
+		for watched := range t.iterateRanges(w.offeredKey) {
+			watched.reofferSearch = watched.requestedSearch
+		}
 	}
 }
 
