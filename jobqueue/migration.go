@@ -181,7 +181,7 @@ func (q *Queue) replaceLegacyCounters(ctx context.Context, client *primakv.Clien
 	if err != nil || len(counters) == 0 {
 		return err
 	}
-	if err := client.View(ctx, func(txn *primakv.Txn) error { return q.upgradeIndexes(ctx, client, txn) }); err != nil {
+	if err := runLongView(ctx, client, func(txn *primakv.Txn) error { return q.upgradeIndexes(ctx, client, txn) }); err != nil {
 		return err
 	}
 	if err := q.repairQueue(ctx, client); err != nil {

@@ -30,7 +30,7 @@ func (q *Queue) Repair(ctx context.Context, client *primakv.Client) error {
 func (q *Queue) repairQueue(ctx context.Context, client *primakv.Client) error {
 	for {
 		var audit queueAudit
-		if err := client.View(ctx, func(txn *primakv.Txn) (err error) {
+		if err := runLongView(ctx, client, func(txn *primakv.Txn) (err error) {
 			audit, err = q.auditQueue(ctx, txn)
 			return err
 		}); err != nil {

@@ -40,7 +40,9 @@ type Config struct {
 	// MemoryLimit is the budget of the process in bytes. Zero selects GetDefaultMemoryLimit. It covers
 	// garbage only if the process has called TuneGarbageCollector.
 	MemoryLimit int64
-	// OutcomeRetention and ReplaceAfter are passed to node.Config.
+	// These durations are passed to node.Config.
+	VersionRetention time.Duration
+	MaxPinAge        time.Duration
 	OutcomeRetention time.Duration
 	ReplaceAfter     time.Duration
 

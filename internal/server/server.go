@@ -163,6 +163,8 @@ func (s *Server) startNode() error {
 		MarkOnlyCopy:        s.markOnlyCopy,
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,
 		CheckCertificate:    checkCertificate,
+		VersionRetention:    s.config.VersionRetention,
+		MaxPinAge:           s.config.MaxPinAge,
 		OutcomeRetention:    s.config.OutcomeRetention,
 		ReplaceAfter:        s.config.ReplaceAfter,
 	})
