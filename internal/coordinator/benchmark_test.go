@@ -50,6 +50,8 @@ func (*instantCluster) IsUnreachable(keyspace.GroupID) bool { return false }
 
 var openWindow = loadcontrol.NewWindow(nil)
 
+func (*instantCluster) NotifyOnResend(*wire.Request, func()) {}
+
 func (*instantCluster) NotifyOnLockWait(*wire.Request, func()) {}
 
 func (*instantCluster) GetWindow(keyspace.GroupID) *loadcontrol.Window { return openWindow }

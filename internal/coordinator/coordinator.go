@@ -33,6 +33,8 @@ type Router interface {
 	Cancel(request *wire.Request)
 	// NotifyOnLockWait calls notify once if the Call of request is reported to wait for a lock.
 	NotifyOnLockWait(request *wire.Request, notify func())
+	// NotifyOnResend calls notify before each copy of the pending Call of request except the first.
+	NotifyOnResend(request *wire.Request, notify func())
 	// Poll sends request once to the presumed leader, which may hold it until shortly before timeout.
 	Poll(request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// GetLinkDelay returns the time by which a busy link has extended the timeout of the call of request.

@@ -138,8 +138,24 @@ func (d *Delegate) forwardRead(call rpc.Call, request *wire.Request, timeout tim
 	if isEarlyRead(request) {
 		respond = d.holdForTimestamp(call.Responder, respond)
 	}
-	d.coordinator.router.Call(request, timeout, respond)
+	if request.GetScan().GetSkipLocked() {
+		d.forwardSkipLockedScan(request, timeout, respond)
+	} else {
+		d.coordinator.router.Call(request, timeout, respond)
+	}
 	d.coordinator.router.NotifyOnLockWait(request, func() { reportLockWait(call) })
+}
+
+// forwardSkipLockedScan tells the client of further copies, which may reserve entries. See reservationReleases.resentScanShards.
+func (d *Delegate) forwardSkipLockedScan(request *wire.Request, timeout time.Duration, respond func(*wire.Response)) {
+	isResent := false
+	d.coordinator.router.Call(request, timeout, func(response *wire.Response) {
+		if page := response.GetScan(); page != nil {
+			page.IsResent = isResent
+		}
+		respond(response)
+	})
+	d.coordinator.router.NotifyOnResend(request, func() { isResent = true })
 }
 
 func isEarlyRead(request *wire.Request) bool {

@@ -39,7 +39,8 @@ type forwardedCall struct {
 	timeout           time.Duration
 	needsResend       bool // The envelope was cancelled because delegateShard has changed or is unreachable.
 	startedAt         time.Duration
-	hasProbed         bool // See probeShardsIfSlow.
+	hasProbed         bool   // See probeShardsIfSlow.
+	onResend          func() // See NotifyOnResend.
 }
 
 func (f *forwardingRouter) shouldForward(request *wire.Request) bool {
@@ -96,6 +97,14 @@ func (f *forwardingRouter) Cancel(request *wire.Request) {
 	f.Router.Cancel(request)
 }
 
+// NotifyOnResend implements Router.
+func (f *forwardingRouter) NotifyOnResend(request *wire.Request, notify func()) {
+	if call := f.callsByRequest[request]; call != nil {
+		call.onResend, request = notify, call.envelope
+	}
+	f.Router.NotifyOnResend(request, notify)
+}
+
 // GetDelayReason implements Router.
 func (f *forwardingRouter) GetDelayReason(request *wire.Request) string {
 	if call := f.callsByRequest[request]; call != nil {
@@ -119,6 +128,9 @@ func (f *forwardingRouter) forwardCall(request *wire.Request, timeout time.Durat
 func (f *forwardingRouter) sendEnvelope(call *forwardedCall) {
 	call.envelope.Group, call.needsResend = f.delegateShard, false
 	f.Router.Call(call.envelope, call.deadline-f.loop.Now(), func(response *wire.Response) {
+		if call.needsResend && call.onResend != nil {
+			call.onResend()
+		}
 		if call.needsResend && !f.shouldBypassDelegate(call) {
 			f.sendEnvelope(call)
 			return
@@ -132,6 +144,7 @@ func (f *forwardingRouter) sendEnvelope(call *forwardedCall) {
 			f.Router.Call(call.request, call.deadline-f.loop.Now(), call.done)
 		case isRefused && call.deadline != 0:
 			f.Router.Call(call.request, call.timeout, call.done)
+			f.Router.NotifyOnResend(call.request, call.onResend)
 		default:
 			call.done(unwrapResponse(response))
 		}

@@ -52,10 +52,12 @@ type harness struct {
 	unreachable   map[keyspace.GroupID]bool
 	suspected     map[keyspace.GroupID]bool
 	windows       [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
+
+	resendCallbacks map[*wire.Request]func()
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, loop: eventloop.NewScheduler(1), unreachable: map[keyspace.GroupID]bool{}}
+	h := &harness{t: t, loop: eventloop.NewScheduler(1), unreachable: map[keyspace.GroupID]bool{}, resendCallbacks: map[*wire.Request]func(){}}
 	for group := range h.windows {
 		h.windows[group] = loadcontrol.NewWindow(h.loop)
 	}
@@ -84,6 +86,10 @@ func (h *harness) Cancel(request *wire.Request) {
 			h.loop.Defer(func() { done(newFailure(wire.ErrorCode_UNAVAILABLE)) })
 		}
 	}
+}
+
+func (h *harness) NotifyOnResend(request *wire.Request, notify func()) {
+	h.resendCallbacks[request] = notify
 }
 
 func (*harness) NotifyOnLockWait(*wire.Request, func()) {}

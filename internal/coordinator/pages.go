@@ -20,6 +20,7 @@ type page struct {
 	response *wire.ScanResponse
 	// isNeeded means that the page's first entry is the next of the scan.
 	isNeeded bool
+	isResent bool // Only with SkipLocked: the router has sent several copies of the request.
 }
 
 // fetchPages continues each of cursors by at most limit entries, unless it is 0.
@@ -82,6 +83,9 @@ func (r *pageReader) fetchPage(p *page) {
 	t.coordinator.call(request, func(response *wire.Response) {
 		t.suspendStepIfUnreachable(p.cursor.shard)
 		t.pendingReads.remove(&p.node)
+		if p.isResent && response.Error == nil || response.GetScan().GetIsResent() {
+			t.recordResentScan(p.cursor.shard)
+		}
 		page, memoryErr := t.retainPage(response.GetScan())
 		if options.SkipLocked {
 			t.recordReservations(page.GetEntries())
@@ -92,4 +96,7 @@ func (r *pageReader) fetchPage(p *page) {
 		r.round.recordValidity(page.GetValidity())
 		r.round.complete(cmp.Or(convertError(p.cursor.shard, response.Error), memoryErr))
 	})
+	if options.SkipLocked {
+		t.coordinator.router.NotifyOnResend(request, func() { p.isResent = true })
+	}
 }

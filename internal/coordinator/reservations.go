@@ -14,8 +14,10 @@ import (
 // reservationReleases tracks the end of a transaction's reservations. It belongs to the loop, except for isIncomplete.
 type reservationReleases struct {
 	pendingCount int         // The unanswered requests.
-	isIncomplete atomic.Bool // There is such a request, or a key in Txn.reservedKeys.
+	isIncomplete atomic.Bool // There is such a request, or an element of Txn.reservedKeys or resentScanShards.
 	waiters      []func(error)
+	// resentScanShards may get another copy of a scan, whose response and so whose reservations the transaction never sees.
+	resentScanShards []keyspace.GroupID
 }
 
 // MayHoldReservations reports whether WaitForReleases is needed.
@@ -33,7 +35,7 @@ func (t *Txn) WaitForReleases(done func(error)) {
 // updateReleases follows each change of reservedKeys or of releases.pendingCount.
 func (t *Txn) updateReleases() {
 	releases := &t.releases
-	if releases.isIncomplete.Store(releases.pendingCount+len(t.reservedKeys) > 0); releases.pendingCount == 0 {
+	if releases.isIncomplete.Store(releases.pendingCount+len(t.reservedKeys)+len(releases.resentScanShards) > 0); releases.pendingCount == 0 {
 		for _, done := range releases.waiters {
 			done(nil)
 		}
@@ -47,6 +49,13 @@ func (t *Txn) getReservationOwner() uint64 {
 		t.reservationOwner = t.coordinator.loop.Rand().Uint64() | 1
 	}
 	return t.reservationOwner
+}
+
+// recordResentScan precedes the recordReservations of a skip-locked scan that was sent to shard more than once.
+func (t *Txn) recordResentScan(shard keyspace.GroupID) {
+	if !slices.Contains(t.releases.resentScanShards, shard) {
+		t.releases.resentScanShards = append(t.releases.resentScanShards, shard)
+	}
 }
 
 // recordReservations notes the entries that a shard reserved for a skip-locked scan.
@@ -75,7 +84,10 @@ func (t *Txn) releaseWrittenReservations() {
 
 func (t *Txn) releaseReservations() {
 	t.sendReleases(t.reservedKeys)
-	t.reservedKeys = nil
+	for _, shard := range t.releases.resentScanShards {
+		t.sendRelease(t.newRelease(shard, nil))
+	}
+	t.reservedKeys, t.releases.resentScanShards = nil, nil
 }
 
 // releaseInheritedReservations frees the entries that scans may have reserved before Resume, so that the rerun of an
@@ -98,15 +110,20 @@ func (t *Txn) releaseSomeReservations(isReleased map[string]bool) {
 	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return isReleased[string(key)] })
 }
 
-func (t *Txn) sendReleases(keys [][]byte) {
-	t.buildReleases(keys, func(request *wire.Request) {
-		t.releases.pendingCount++
-		t.releases.isIncomplete.Store(true)
-		t.coordinator.router.Call(request, rpc.ReservationTimeout, func(*wire.Response) {
-			t.releases.pendingCount--
-			t.updateReleases()
-		})
+func (t *Txn) sendReleases(keys [][]byte) { t.buildReleases(keys, t.sendRelease) }
+
+func (t *Txn) sendRelease(request *wire.Request) {
+	t.releases.pendingCount++
+	t.releases.isIncomplete.Store(true)
+	t.coordinator.router.Call(request, rpc.ReservationTimeout, func(*wire.Response) {
+		t.releases.pendingCount--
+		t.updateReleases()
 	})
+}
+
+func (t *Txn) newRelease(shard keyspace.GroupID, keys [][]byte) *wire.Request {
+	body := &wire.ReleaseReservationsRequest{StartTs: t.getReservationOwner(), Keys: keys}
+	return &wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}}
 }
 
 // buildReleases passes send one request per run of keys on a shard. A page is such a run.
@@ -117,8 +134,7 @@ func (t *Txn) buildReleases(keys [][]byte, send func(*wire.Request)) {
 		for count < min(len(keys), maxRequestKeyCount) && c.locateKey(keys[count]) == shard {
 			count++
 		}
-		body := &wire.ReleaseReservationsRequest{StartTs: t.getReservationOwner(), Keys: keys[:count]}
-		send(&wire.Request{Group: shard, Body: &wire.Request_ReleaseReservations{ReleaseReservations: body}})
+		send(t.newRelease(shard, keys[:count]))
 		keys = keys[count:]
 	}
 }

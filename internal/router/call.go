@@ -31,12 +31,14 @@ type call struct {
 	sentAt      time.Duration
 	resendAt    time.Duration // 0 until the leader has answered a request that was sent after sentAt.
 	resendCount int
+	isSent      bool
 	isQueued    bool // The leader has answered the latest copy with QUEUED.
 	isInWindow  bool // route.window counts the call.
 
 	hasEnteredWindow bool
 	isWaitingRead    bool   // route.window counts the call as such.
 	onLockWait       func() // See NotifyOnLockWait.
+	onResend         func() // See NotifyOnResend.
 
 	delayReason string // See GetDelayReason.
 
@@ -93,6 +95,10 @@ func (r *Router) dispatch(call *call) {
 }
 
 func (r *Router) transmit(call *call, address string) {
+	if call.isSent && call.onResend != nil {
+		call.onResend()
+	}
+	call.isSent = true
 	call.address, call.sentAt, call.resendAt, call.isQueued = address, r.loop.Now(), 0, false
 	r.attachTimestampProof(call.request)
 	r.sender.SendRequest(address, call.request)
@@ -137,6 +143,13 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 			route.recordCallAnswer(address, sentAt, now, wasQueued)
 		}
 		done(response)
+	}
+}
+
+// NotifyOnResend calls notify before each copy of the pending Call of request except the first.
+func (r *Router) NotifyOnResend(request *wire.Request, notify func()) {
+	if call := r.calls.find(request.Id); call != nil && call.request == request {
+		call.onResend = notify
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -11,6 +12,7 @@ import (
 const (
 	reservationTimeout  = rpc.ReservationTimeout
 	maxReservationCount = 256 << 10
+	maxEndedOwnerCount  = 1024
 )
 
 type reservation struct {
@@ -24,6 +26,8 @@ type reservation struct {
 type reservationTable struct {
 	owners   map[string]uint64
 	byExpiry []reservation // Includes released reservations until they expire.
+	// endedOwners holds the latest transactions that have ended although a copy of their scan may still arrive.
+	endedOwners []uint64
 }
 
 // isTaken reports whether a skip-locked scan of owner at ts must skip key. The sweeper
@@ -66,6 +70,9 @@ func (t *reservationTable) isReservedByOther(key []byte, owner uint64) bool {
 
 func (l *leader) reserveEntries(entries []*wire.KeyValue, owner uint64) {
 	table := &l.reservations
+	if len(entries) == 0 || slices.Contains(table.endedOwners, owner) {
+		return
+	}
 	if table.owners == nil {
 		table.owners = map[string]uint64{}
 	}
@@ -78,10 +85,24 @@ func (l *leader) reserveEntries(entries []*wire.KeyValue, owner uint64) {
 }
 
 func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReservationsRequest) {
+	if len(release.Keys) == 0 {
+		l.endReservationOwner(release.StartTs)
+	}
 	for _, key := range release.Keys {
 		l.releaseReservation(keyspace.AliasKey(key), release.StartTs)
 	}
 	r.Reply(new(wire.Response))
+}
+
+// endReservationOwner releases all reservations of owner, and prevents further ones.
+func (l *leader) endReservationOwner(owner uint64) {
+	table := &l.reservations
+	table.endedOwners = append(table.endedOwners[max(0, len(table.endedOwners)+1-maxEndedOwnerCount):], owner)
+	for _, reserved := range table.byExpiry {
+		if reserved.owner == owner {
+			l.releaseReservation(reserved.key, owner)
+		}
+	}
 }
 
 // releaseReservation ends a reservation that no lock has replaced.

@@ -876,8 +876,10 @@ type ScanResponse struct {
 	LockedKey []byte `protobuf:"bytes,6,opt,name=locked_key,json=lockedKey,proto3" json:"locked_key,omitempty"`
 	// Only for an empty page of skip_locked: the range has a lock whose primary does not answer.
 	HasUnresolvedLock bool `protobuf:"varint,7,opt,name=has_unresolved_lock,json=hasUnresolvedLock,proto3" json:"has_unresolved_lock,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set by a delegate that has sent a scan with skip_locked more than once. A client may ignore it.
+	IsResent      bool `protobuf:"varint,8,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -955,6 +957,13 @@ func (x *ScanResponse) GetLockedKey() []byte {
 func (x *ScanResponse) GetHasUnresolvedLock() bool {
 	if x != nil {
 		return x.HasUnresolvedLock
+	}
+	return false
+}
+
+func (x *ScanResponse) GetIsResent() bool {
+	if x != nil {
+		return x.IsResent
 	}
 	return false
 }
@@ -1799,7 +1808,8 @@ func (x *HeartbeatRequest) GetPriorities() []uint64 {
 type ReleaseReservationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The owner, as in ScanRequest.
-	StartTs       uint64   `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	StartTs uint64 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	// If there is none, the owner has ended: all its reservations end, and its later scans reserve nothing.
 	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2122,7 +2132,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x11needs_first_entry\x18\n" +
 	" \x01(\bR\x0fneedsFirstEntry\x12!\n" +
 	"\freports_lock\x18\v \x01(\bR\vreportsLock\x12\x1a\n" +
-	"\bpriority\x18\f \x01(\x04R\bpriority\"\xac\x02\n" +
+	"\bpriority\x18\f \x01(\x04R\bpriority\"\xc9\x02\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
@@ -2131,7 +2141,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +
 	"locked_key\x18\x06 \x01(\fR\tlockedKey\x12.\n" +
-	"\x13has_unresolved_lock\x18\a \x01(\bR\x11hasUnresolvedLock\"2\n" +
+	"\x13has_unresolved_lock\x18\a \x01(\bR\x11hasUnresolvedLock\x12\x1b\n" +
+	"\tis_resent\x18\b \x01(\bR\bisResent\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x01\n" +

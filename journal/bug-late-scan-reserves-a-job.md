@@ -1,0 +1,32 @@
+# `Claim` returned `ErrEmpty` for 500 ms after a node's pause
+
+**Found by** an independent tester (a model) of the clients, in 4 of 24,183 sequential claims under faults.
+
+**Cause.** A lightly loaded client sends its scans through a delegate. If that node pauses, the client repeats the scan through another, and ends its transaction.
+The first node forwards its copy when it resumes. The leader then reserves the next jobs for a transaction that has ended, and nobody releases them. A relay between
+a delegate and a leader has the same effect. A build that logged each expired reservation with its owner's requests showed both. The first guess, a lost response, was wrong:
+the repeated scan has the same owner, and returns the same entries.
+
+**Fix.** The router reports that it has resent a request, and a delegate passes that on as `ScanResponse.is_resent`. When such a transaction ends, it sends the shard a release without keys and waits for
+it, as for other releases. The leader then ends all reservations of that owner, and its later scans reserve nothing. That is safe, because reservations are advisory. A leader remembers the latest
+1,024 such owners, so the length of the pause does not matter. Nodes and clients of c4ec086 ignore both signals.
+
+**Rejected by reasoning.**
+- Sending these scans directly. Every worker would connect to every node, which [collapsed a large fleet](many-clients.md).
+- Remembering every owner. That takes memory for each claim, and covers only short pauses.
+
+**Measured.** 8 sequential models on 3 nodes, with a pause, a reset or a stall about once a second:
+
+| build | claims | wrong `ErrEmpty` | older job passed |
+| --- | --- | --- | --- |
+| before | 18,327 | 20 | 162 |
+| without `is_resent`, two runs | 26,326 | 2 | 10 |
+| after | 44,856 | 1 | 4 |
+
+**Tests.** `TestScanOfAnEndedOwnerHidesNoEntry` and `TestTransactionEndsItsOwnerAfterItsDelegateHasResentAScan` failed before. `TestTransactionEndsItsOwnerAfterAResentScan` and
+`TestNotifyOnResendReportsOnlyTheSecondCopy` cover the client and the router.
+
+**Cost.** One round trip at the end of a transaction whose scan was resent, as after a failover. Up to 8 KiB for each leader.
+
+**What remains.** The late copy still reserves its entries if the shard's leader has changed since the transaction ended (`TestLateScanHidesNoEntryAtTheNextLeader`, an expected failure), or if the
+scan itself failed. The first needs a replicated list of owners, and was not attempted.
