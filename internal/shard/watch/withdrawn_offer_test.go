@@ -42,7 +42,7 @@ func TestEntryWatchIsNotConfirmedWhileAWithdrawnOfferIsPassedOn(t *testing.T) {
 	c.finishSearches()
 	require.Equal(t, []uint64{1}, c.firedIDs)
 
-	c.reopenStore(2)
+	c.reopenStore(3)
 	c.poll(&wire.WatchRequest{RemovedIds: []uint64{1}})
 	require.NotEmpty(t, c.source.pausedSearches, "the search for the next offer waits for the disk")
 	c.loop.Advance(OfferTimeout / 2)
