@@ -8,11 +8,14 @@
 
 **Fix.** A node reports the size of its files without the log. Placement takes the mean size of a shard replica from that, and chooses a target only if it stays above its reserve with all
 its unfinished copies and a log at its limit. Drains and rebalancing follow the same rule, and `status` asks placement whether a drain is blocked.
-If a remaining member of the shard is itself that full, the shard is limited anyway, and the copy has priority as before. So a full cluster still rebuilds a node of equal size.
+The margin for the log is at most what the shard's fullest remaining member has. If that one is below its reserve, the shard is limited anyway, and the copy has priority as before. So a full cluster can still rebuild a node of equal size.
 
 **Failed attempt.** A copy first counted as finished once its leader reported the promotion. The target's last report could be older, so the next round still overshot. Now the target's own report decides.
+
+The first rule also gave the copy priority whenever a member lacked the margin. It passed its tests, but on real nodes one survivor 9 MiB above its reserve let the others fill, and then itself.
+With four disks of 400 MiB, 32 shards and 270 MB, that rule and the original one refused 20 of 20 writes after the death of a node. The fix refused none, also with 250 and 260 MB (one run each).
 
 **Cost.** The shards that fit nowhere keep two replicas until space or a node is added. The size is a mean, so a shard far above it can still take its target below the reserve.
 Nodes of the previous release report no size, and without any size the old rule applies.
 
-**Tests.** `TestReplacementLeavesEachSurvivorAboveItsReserve` failed with `node 1 has 16 replicas`. `TestStatusNamesADrainThatFitsNoDisk` fails without the rule too. Both simulate the disk sizes.
+**Tests.** `TestReplacementLeavesEachSurvivorAboveItsReserve` failed with `node 1 has 16 replicas`. `TestStatusNamesADrainThatFitsNoDisk` fails without the rule too. `TestSurvivorJustAboveItsReserveDoesNotLetTheOthersFill` fails with the first rule. All simulate the disk sizes.

@@ -92,11 +92,10 @@ func HasRoomFor(space *wire.DiskSpace, size int64) bool {
 	return GetFreeBytes(space)-size >= temporaryMargin
 }
 
-// HasRoomForReplicas reports whether space stays above its reserve with size more bytes of replicas, and a log that grows to its limit.
-func HasRoomForReplicas(space *wire.DiskSpace, size int64) bool {
-	reserveGrowth := min(size/4, max(maxReserve-space.GetReserveBytes(), 0))
-	free := GetFreeBytes(space) - size
-	return free-min(free/8, MaxLogRetention) >= space.GetReserveBytes()+reserveGrowth
+// ProjectHeadroom returns the free bytes that space has above its reserve after it stores size more bytes.
+func ProjectHeadroom(space *wire.DiskSpace, size int64) int64 {
+	reserve := space.GetReserveBytes()
+	return GetFreeBytes(space) - size - reserve - min(size/4, max(maxReserve-reserve, 0))
 }
 
 // HasRoomForLog reports whether the log can take size more bytes without a write that waits for space.

@@ -75,3 +75,15 @@ func TestStatusNamesADrainThatFitsNoDisk(t *testing.T) {
 	c.scheduler.Advance(time.Minute)
 	require.Contains(t, fmt.Sprint(c.getStatus().Problems), "no live, active node can take the replicas on host0004:7400")
 }
+
+func TestSurvivorJustAboveItsReserveDoesNotLetTheOthersFill(t *testing.T) {
+	c := startClusterOnDisks(t, new(int64(20*simulatedShardSize)))
+	c.config.GetDiskSpace = func() *wire.DiskSpace { return c.measureSimulatedDisk(1, 16*simulatedShardSize) }
+	c.restartNode(1)
+	c.waitUntilReady()
+	c.stopNode(4)
+	c.scheduler.Advance(2 * time.Minute)
+	for _, node := range c.getStatus().Nodes[:3] {
+		require.Less(t, diskspace.GetLevel(node.Disk), diskspace.Full, "node %d has %d replicas", node.Id, node.ReplicaCount)
+	}
+}

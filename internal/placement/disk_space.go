@@ -30,9 +30,18 @@ func (l *layout) estimateShardSize() int64 {
 }
 
 // hasRoomFor reports whether candidate stays above its disk reserve with a replica of g in place of excluded, which may be nil.
-// Below it, all shards of candidate would refuse new data. If a remaining member already limits g like that, the copy has priority.
+// Below it, all shards of candidate would refuse new data. It keeps a margin for its log, or as much as the fullest remaining
+// member has. If that one is below its reserve, g refuses new data anyway, and the copy has priority.
 func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
-	return g.id == keyspace.MetadataGroup || l.shardSize == 0 ||
-		diskspace.HasRoomForReplicas(candidate.disk, int64(candidate.incomingCount+1)*l.shardSize) ||
-		slices.ContainsFunc(g.members, func(member *node) bool { return member != excluded && !diskspace.HasRoomForReplicas(member.disk, 0) })
+	if g.id == keyspace.MetadataGroup || l.shardSize == 0 {
+		return true
+	}
+	size := int64(candidate.incomingCount+1) * l.shardSize
+	margin := min(max(diskspace.GetFreeBytes(candidate.disk)-size, 0)/8, diskspace.MaxLogRetention)
+	for _, member := range g.members {
+		if member != excluded {
+			margin = min(margin, diskspace.ProjectHeadroom(member.disk, 0))
+		}
+	}
+	return margin < 0 || diskspace.ProjectHeadroom(candidate.disk, size) >= margin
 }
