@@ -12,7 +12,7 @@ Its bug entries, checks and expected failures were compared with the product:
 | `recover` beside an old copy, stale reads after a restore, `ErrEmpty` in outages | Fixed independently. |
 | The history checker's repeated `Commit` | [Ported](bug-checker-dates-a-repeated-failure-wrongly.md). |
 | No margin below the memory limit | Shared; see [memory-limit](memory-limit.md). |
-| A router that finds a leader before its first map | Its test passes here without a change, and `Open` waits for a map. |
+| A router that finds a leader before its first map | Already fixed here. |
 | Fewer dials per `Open` | Not ported. It changes the protocol, and some runs of [thousands of clients](bug-thousands-of-clients-on-few-cpus.md) still failed. |
 | A leader's searches grow with its backlog | Not ported, as a matter of speed. It may contribute to the [fleet's decline under overload](fleet-time-breakdown.md). |
 | All others | They concern code that the product lacks. |
