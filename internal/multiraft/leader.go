@@ -94,6 +94,7 @@ func (r *replica) beginLeadership() {
 	r.leadership, r.isLagging = &leadership{}, false
 	r.store.ledTerm, r.store.authoredTerm = r.store.term, r.store.term
 	r.updatePeers()
+	r.tickDisks() // The first write may precede the first tick.
 }
 
 func (r *replica) endLeadership() {
