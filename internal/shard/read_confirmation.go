@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/loadcontrol"
 )
 
@@ -46,15 +47,26 @@ func (l *leader) resumeConfirmedRead(r request) {
 	}
 }
 
-// pollConfirmedReads returns expired reads to their senders, because those of a stalled connection would keep the room of all others.
+// pollConfirmedReads returns expired reads to their senders before those of a stalled connection take the room of all others.
+// It keeps them while there is room, because a repeated read waits behind the later ones of its connection, and can starve.
 func (l *leader) pollConfirmedReads() {
 	if !l.isCurrent() {
 		return
 	}
-	l.expireWaiters(&l.waiters[awaitsReadCapacity])
+	if l.isReadLimitHalfUsed() {
+		l.expireWaiters(&l.waiters[awaitsReadCapacity])
+	}
 	confirmed := l.waiters[awaitsReadCapacity]
 	l.waiters[awaitsReadCapacity] = nil
 	for _, r := range confirmed {
 		l.resumeConfirmedRead(r)
 	}
+}
+
+// isReadLimitHalfUsed reports whether the waiting reads exceed half of one of the limits of waitForConfirmation.
+func (l *leader) isReadLimitHalfUsed() bool {
+	budget := &l.config.Budgets.waiters
+	return len(l.waiters[awaitsReadCapacity]) > maxWaiterCount/2 ||
+		budget.usages[unconfirmedReads].Load() > budget.limits[unconfirmedReads]/2 ||
+		budget.usages[largeUnconfirmedReads].Load() > heaplimit.ScaleLimit(budget.limits[largeUnconfirmedReads])/2
 }
