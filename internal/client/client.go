@@ -57,18 +57,23 @@ func Open(ctx context.Context, endpoints []string, poolConfig transport.PoolConf
 	return openCluster(ctx, slices.Clone(endpoints), poolConfig, nil)
 }
 
-// openCluster connects only to the cluster clusterID, unless that is nil.
-func openCluster(ctx context.Context, endpoints []string, poolConfig transport.PoolConfig, clusterID *string) (*Client, error) {
+// openCluster connects only to the cluster of knownMap, and also through its nodes, unless that is nil.
+func openCluster(ctx context.Context, endpoints []string, poolConfig transport.PoolConfig, knownMap *wire.ClusterMap) (*Client, error) {
 	c := new(Client)
-	c.clusterID.Store(clusterID)
+	if knownMap != nil {
+		c.clusterID.Store(&knownMap.ClusterId)
+	}
 	c.closeDelays.openSuccessor = func() (*Client, error) {
-		return openCluster(context.Background(), endpoints, poolConfig, c.clusterID.Load())
+		return openCluster(context.Background(), endpoints, poolConfig, c.waitForFinalClusterMap())
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.closeDelays.closing, c.closeDelays.startClosing = context.WithCancel(c.lifetime)
 	poolConfig.Receiver, poolConfig.ClusterID = receiver{c}, c.getClusterID
 	c.pool = transport.NewPool(poolConfig)
 	c.startWorkers(endpoints)
+	if first := &c.workers[0]; knownMap != nil {
+		first.loop.Post(func() { first.router.SetClusterMap(knownMap) })
+	}
 	clusterMap, err := c.fetchClusterMap(ctx, endpoints)
 	if err != nil {
 		c.stop()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // closeDelayTimeout covers a request to a dead leader, and its repetition at the successor.
@@ -67,4 +68,16 @@ func (c *Client) GetSuccessor() (*Client, error) {
 		go func() { d.pending.Wait(); successor.Close() }()
 	}
 	return d.successor, nil
+}
+
+// waitForFinalClusterMap returns the newest map of the routers once Close has stopped their loops, which own the maps until then.
+func (c *Client) waitForFinalClusterMap() *wire.ClusterMap {
+	<-c.lifetime.Done()
+	newest := c.workers[0].router.ClusterMap()
+	for _, w := range c.workers[1:] {
+		if clusterMap := w.router.ClusterMap(); clusterMap.GetVersion() > newest.Version {
+			newest = clusterMap
+		}
+	}
+	return newest
 }
