@@ -24,7 +24,9 @@ type diagnosis struct{ condition, action string }
 // listProblems returns the problems of groups without a leader, of nodes, and of other groups.
 func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wire.Problem {
 	d := diagnoser{clusterMap: clusterMap, status: status, isLive: make(map[uint32]bool), targetCount: countTargets(status.Nodes)}
-	d.isDrainBlocked = placement.FindBlockedDrains(clusterMap, ObserveCluster(status))
+	observation := ObserveCluster(status)
+	d.isDrainBlocked = placement.FindBlockedDrains(clusterMap, observation)
+	d.isReplacementBlocked = placement.FindBlockedReplacements(clusterMap, observation)
 	var nodeProblems []*wire.Problem
 	for _, node := range status.Nodes {
 		if d.isLive[node.Id] = node.Live; node.Version.GetIsIncompatible() {
@@ -43,7 +45,8 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 	}
 	groups := ListGroups(status)
 	return slices.Concat(diagnoseGroups(groups, diagnoseViolations), diagnoseGroups(groups, d.diagnoseRivals), diagnoseGroups(groups, d.diagnoseDamage),
-		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas), diagnoseGroups(groups, d.diagnoseDrain), diagnoseZones(status.Nodes))
+		diagnoseGroups(groups, d.diagnoseLeader), nodeProblems, diagnoseGroups(groups, d.diagnoseReplicas), diagnoseGroups(groups, d.diagnoseDrain),
+		diagnoseGroups(groups, d.diagnoseReplacement), diagnoseZones(status.Nodes))
 }
 
 func describeMissingReport(node *wire.NodeStatus) string {
@@ -95,11 +98,12 @@ func diagnoseGroups(groups []*wire.GroupStatus, diagnose func(*wire.GroupStatus)
 }
 
 type diagnoser struct {
-	isDrainBlocked []bool // Indexed by group.
-	status         *wire.ClusterStatus
-	clusterMap     *wire.ClusterMap
-	isLive         map[uint32]bool
-	targetCount    int
+	isDrainBlocked       []bool // Indexed by group.
+	isReplacementBlocked []bool // Likewise.
+	status               *wire.ClusterStatus
+	clusterMap           *wire.ClusterMap
+	isLive               map[uint32]bool
+	targetCount          int
 }
 
 func diagnoseViolations(group *wire.GroupStatus) diagnosis {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,4 +87,38 @@ func TestSurvivorJustAboveItsReserveDoesNotLetTheOthersFill(t *testing.T) {
 	for _, node := range c.getStatus().Nodes[:3] {
 		require.Less(t, diskspace.GetLevel(node.Disk), diskspace.Full, "node %d has %d replicas", node.Id, node.ReplicaCount)
 	}
+}
+
+func TestSurvivorBelowItsReserveDoesNotLetTheOthersFill(t *testing.T) {
+	c := startClusterOnDisks(t, new(int64(20*simulatedShardSize)))
+	c.config.GetDiskSpace = func() *wire.DiskSpace { return c.measureSimulatedDisk(1, 14*simulatedShardSize) }
+	c.restartNode(1)
+	c.waitUntilReady()
+	require.GreaterOrEqual(t, diskspace.GetLevel(c.getStatus().Nodes[0].Disk), diskspace.Full)
+	c.stopNode(4)
+	c.scheduler.Advance(2 * time.Minute)
+	for _, node := range c.getStatus().Nodes[1:3] {
+		require.Less(t, diskspace.GetLevel(node.Disk), diskspace.Full, "node %d has %d replicas", node.Id, node.ReplicaCount)
+	}
+}
+
+func TestStatusNamesAReplacementThatFitsNoDisk(t *testing.T) {
+	const condition = "for lack of disk space, no live node can take the replicas on host0004:7400"
+	totalBytes := int64(20 * simulatedShardSize)
+	c := startClusterOnDisks(t, &totalBytes)
+	c.stopNode(4)
+	c.scheduler.Advance(2 * time.Minute)
+	require.Contains(t, fmt.Sprint(c.getStatus().Problems), condition)
+
+	totalBytes *= 2
+	c.waitForStatus(func(status *wire.ClusterStatus) bool {
+		return !strings.Contains(fmt.Sprint(status.Problems), condition)
+	})
+}
+
+func TestStatusDoesNotBlameDisksForAMissingSpareNode(t *testing.T) {
+	c := startCluster(t, 3, 4, Config{ReplaceAfter: 20 * time.Second})
+	c.stopNode(3)
+	c.scheduler.Advance(time.Minute)
+	require.Len(t, c.getStatus().Problems, 1)
 }

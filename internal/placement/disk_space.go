@@ -31,7 +31,7 @@ func (l *layout) estimateShardSize() int64 {
 
 // hasRoomFor reports whether candidate stays above its disk reserve with a replica of g in place of excluded, which may be nil.
 // Below it, all shards of candidate would refuse new data. It keeps a margin for its log, or as much as the fullest remaining
-// member has. If that one is below its reserve, g refuses new data anyway, and the copy has priority.
+// member above its reserve has. The copy has priority only if g and all shards of candidate refuse new data anyway.
 func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 	if g.id == keyspace.MetadataGroup || l.shardSize == 0 {
 		return true
@@ -39,9 +39,27 @@ func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 	size := int64(candidate.incomingCount+1) * l.shardSize
 	margin := min(max(diskspace.GetFreeBytes(candidate.disk)-size, 0)/8, diskspace.MaxLogRetention)
 	for _, member := range g.members {
-		if member != excluded {
+		switch {
+		case member == excluded:
+		case !member.isBelowReserve():
 			margin = min(margin, diskspace.ProjectHeadroom(member.disk, 0))
+		case candidate.writableShardCount == 0:
+			return true
 		}
 	}
-	return margin < 0 || diskspace.ProjectHeadroom(candidate.disk, size) >= margin
+	return diskspace.ProjectHeadroom(candidate.disk, size) >= margin
+}
+
+func (n *node) isBelowReserve() bool { return diskspace.GetLevel(n.disk) >= diskspace.Full }
+
+// FindBlockedReplacements reports for each group whether it has a dead member whose replica fits the disk of no spare node.
+func FindBlockedReplacements(clusterMap *wire.ClusterMap, observation Observation) []bool {
+	l := newLayout(clusterMap, observation)
+	isBlocked := make([]bool, len(l.groups))
+	for id, g := range l.groups {
+		index := slices.IndexFunc(g.members, func(member *node) bool { return member.isActive && member.isLeaving })
+		isSpare := func(n *node) bool { return n.isActive && n.isLive && !slices.Contains(g.members, n) }
+		isBlocked[id] = index >= 0 && slices.ContainsFunc(l.nodes, isSpare) && l.chooseNode(g, g.members[index]) == nil
+	}
+	return isBlocked
 }

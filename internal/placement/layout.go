@@ -32,6 +32,7 @@ type node struct {
 	// Of shards only: the metadata group has little data, and must not displace a shard.
 	replicaCount, leaderCount int
 	incomingCount             int             // The part of replicaCount that disk does not include yet.
+	writableShardCount        int             // The part of replicaCount whose shards have no member below its disk reserve.
 	disk                      *wire.DiskSpace // nil unless the node is live and its disk has a limit.
 }
 
@@ -165,7 +166,11 @@ func (g *group) addCounts(delta int) {
 		return
 	}
 	g.members[0].leaderCount += delta
+	isWritable := !slices.ContainsFunc(g.members, (*node).isBelowReserve)
 	for _, member := range g.members {
+		if isWritable {
+			member.writableShardCount += delta
+		}
 		member.replicaCount += delta
 		member.host.replicaCount += delta
 		member.zone.replicaCount += delta
