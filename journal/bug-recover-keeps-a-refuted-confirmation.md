@@ -11,5 +11,5 @@ that shard has relied. Each shard that is not lossless without them stays closed
 
 **Test.** `TestProvenLossRefutesTheConfirmationForAllShards` finds only shard 1 closed without the second plan.
 
-**Cost.** The audit cannot tell which of a shard's confirmed nodes is the copy, so it withdraws all. At cluster version 4, a run that is killed before it has stored the shards forgets them.
-At version 5, [its successor does not](bug-takeover-reopens-a-refuted-shard.md).
+**Cost.** The audit cannot tell which of a shard's confirmed nodes is the copy, so it withdraws all. The successor of an interrupted run
+[withdraws them too](bug-takeover-reopens-a-refuted-shard.md), also [at cluster version 4](bug-repeated-recover-forgets-a-confirmation-at-version-4.md).

@@ -11,6 +11,6 @@ A repeated command did the same.
 Storing an audit's result clears the list, so a later run does not close what an uninterrupted one has reopened.
 
 **Cost.** One stored field of cluster version 5. The list does not name the nodes, so a successor may close more shards than the first run would have.
-At version 4 there is no takeover, and a repeated command still forgets the confirmation.
+At version 4 there is no takeover, and a repeated command [suspects all shards](bug-repeated-recover-forgets-a-confirmation-at-version-4.md).
 
 **Test.** Both cases of `TestProvenLossRefutesTheConfirmationOfAnInterruptedRun` failed before.

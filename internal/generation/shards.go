@@ -67,6 +67,10 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_AddLoss{AddLoss: r.result.Loss}}, r.openAllShards)
 		return
 	}
+	if clusterversion.GetActive(r.newestMap) < clusterversion.Version5 {
+		// A later run would otherwise take the same proof for a new one, and close the shards that this run reopens.
+		suspectShards = mergeShards(suspectShards, subtractShards(audit.StaleShards, r.plan.ClusterMap.PendingRecovery.LossyShards))
+	}
 	if len(suspectShards) == 0 && len(r.plan.ClusterMap.PendingRecovery.ConfirmedShards) == 0 {
 		r.openLosslessShards()
 		return

@@ -34,7 +34,7 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 // listConfirmedShards returns PendingRecovery.ConfirmedShards for plan.
 func (r *Run) listConfirmedShards(plan *Plan) []keyspace.GroupID {
 	unconfirmed := r.planWithConfirmation(plan.ClusterMap.Generation, nil)
-	shards := mergeShards(unconfirmed.ClusterMap.PendingRecovery.LossyShards, r.plannedFromMap.PendingRecovery.GetConfirmedShards())
+	shards := mergeShards(unconfirmed.ClusterMap.PendingRecovery.LossyShards, listInheritedShards(r.plannedFromMap))
 	return subtractShards(shards, plan.ClusterMap.PendingRecovery.LossyShards)
 }
 
@@ -100,12 +100,24 @@ func (r *Run) listSuspectShards(staleShards []keyspace.GroupID) []keyspace.Group
 	lossyShards, unconfirmed, remainingIDs := r.plan.ClusterMap.PendingRecovery.LossyShards, r.planWithConfirmation(r.promise.Generation, nil), slices.Clone(r.confirmedNodeIDs)
 	var inheritedShards []keyspace.GroupID
 	for _, shard := range subtractShards(staleShards, lossyShards) {
-		inheritedShards = r.plannedFromMap.PendingRecovery.GetConfirmedShards()
+		inheritedShards = listInheritedShards(r.plannedFromMap)
 		refutedIDs := listAddedNodeIDs(unconfirmed.Groups[shard], r.plan.Groups[shard])
 		remainingIDs = slices.DeleteFunc(remainingIDs, func(nodeID uint32) bool { return slices.Contains(refutedIDs, nodeID) })
 	}
 	replannedShards := r.planWithConfirmation(r.promise.Generation, remainingIDs).ClusterMap.PendingRecovery.LossyShards
 	return subtractShards(mergeShards(replannedShards, inheritedShards), mergeShards(lossyShards, staleShards))
+}
+
+// listInheritedShards returns the shards that an interrupted run may have found lossless only by a confirmation.
+// A run at cluster version 4 stores neither them nor SourceNodeIds, so that holds for all shards, even after a finalization.
+func listInheritedShards(clusterMap *wire.ClusterMap) (shards []keyspace.GroupID) {
+	if pending := clusterMap.PendingRecovery; pending == nil || len(pending.SourceNodeIds) > 0 {
+		return pending.GetConfirmedShards()
+	}
+	for shard := keyspace.GroupID(1); int(shard) < len(clusterMap.Groups); shard++ {
+		shards = append(shards, shard)
+	}
+	return shards
 }
 
 // listAddedNodeIDs returns the nodes whose replicas are intact in confirmed, but not in unconfirmed.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/router"
@@ -79,8 +80,11 @@ func TestRecoverCountsNoLogOfAnEarlierGeneration(t *testing.T) {
 const unprovenShard = 6
 
 // startClusterWithProvableLoss leaves a node of shard 1 on an old copy. Only that shard has a transaction with a shard that proves it.
-func startClusterWithProvableLoss(t *testing.T) (c *cluster, dead int) {
-	c = startCluster(t, 4, 8, Config{})
+func startClusterWithProvableLoss(t *testing.T, version clusterversion.Version) (c *cluster, dead int) {
+	c = startCluster(t, 4, 8, Config{Upgrade: UpgradeConfig{Versions: clusterversion.Range{Oldest: oldVersion, Latest: version}}})
+	if version == oldVersion {
+		c.upgradeNodes(1, 2, 3, 4)
+	}
 	groups := c.getNode(1).ClusterMap().Groups
 	listNodes := func(shard keyspace.GroupID) []uint32 { return slices.Sorted(slices.Values(groups[shard].NodeIds)) }
 	const witness = 2
@@ -104,37 +108,60 @@ func startClusterWithProvableLoss(t *testing.T) (c *cluster, dead int) {
 }
 
 func TestProvenLossRefutesTheConfirmationForAllShards(t *testing.T) {
-	c, dead := startClusterWithProvableLoss(t)
-	for range 2 { // The second run finds all replicas trusted.
-		var loss *generation.DataLossError
-		require.ErrorAs(t, c.tryRecover(dead), &loss)
-		require.Contains(t, loss.Shards, keyspace.GroupID(unprovenShard))
+	for _, version := range []clusterversion.Version{oldVersion, newVersion} {
+		c, dead := startClusterWithProvableLoss(t, version)
+		var closedShards [][]keyspace.GroupID
+		for range 2 { // The second run finds all replicas trusted.
+			var loss *generation.DataLossError
+			require.ErrorAs(t, c.tryRecover(dead), &loss)
+			require.Contains(t, loss.Shards, keyspace.GroupID(unprovenShard))
+			closedShards = append(closedShards, loss.Shards)
+		}
+		lossyShards := c.recoverWithLoss(dead).LossyShards
+		require.Contains(t, lossyShards, keyspace.GroupID(unprovenShard))
+		require.Subset(t, closedShards[0], lossyShards, "a later run must not report a shard that the first has reopened")
 	}
-	require.Contains(t, c.recoverWithLoss(dead).LossyShards, keyspace.GroupID(unprovenShard))
 }
 
-// The run ends once the replicas on the old copy are trusted in its generation, but before its audit.
+// interruptConfirmedRecovery ends a run once the replicas on the old copy are trusted in its generation, but before its audit.
+func (c *cluster) interruptConfirmedRecovery(dead int) {
+	seeds := []string{getAddress(1), getAddress(2), getAddress(3), getAddress(4)}
+	c.client = router.New(router.Config{Loop: c.scheduler, Sender: filteringEndpoint{endpoint{cluster: c}}, Seeds: seeds})
+	hasStarted := false
+	c.dropsRequest = func(request *wire.Request) bool {
+		isUpdate := request.GetAdmin().GetUpdateRecovery() != nil
+		hasStarted = hasStarted || isUpdate
+		return isUpdate
+	}
+	run := c.startRecovery(c.confirmAllNodes(generation.Config{}), dead)
+	c.waitUntil(networkDelay, func() bool { return hasStarted })
+	c.scheduler.Advance(5 * time.Second)
+	run.Cancel(errRunCancelled)
+	c.dropsRequest = nil
+}
+
 func TestProvenLossRefutesTheConfirmationOfAnInterruptedRun(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"repeated by the operator": 0, "taken over": time.Minute} {
 		t.Run(name, func(t *testing.T) {
-			c, dead := startClusterWithProvableLoss(t)
-			seeds := []string{getAddress(1), getAddress(2), getAddress(3), getAddress(4)}
-			c.client = router.New(router.Config{Loop: c.scheduler, Sender: filteringEndpoint{endpoint{cluster: c}}, Seeds: seeds})
-			hasStarted := false
-			c.dropsRequest = func(request *wire.Request) bool {
-				isUpdate := request.GetAdmin().GetUpdateRecovery() != nil
-				hasStarted = hasStarted || isUpdate
-				return isUpdate
-			}
-			run := c.startRecovery(c.confirmAllNodes(generation.Config{}), dead)
-			c.waitUntil(networkDelay, func() bool { return hasStarted })
-			c.scheduler.Advance(5 * time.Second)
-			run.Cancel(errRunCancelled)
-			c.dropsRequest = nil
+			c, dead := startClusterWithProvableLoss(t, newVersion)
+			c.interruptConfirmedRecovery(dead)
 			if c.scheduler.Advance(delay); delay > 0 {
 				require.Contains(t, c.getNode(dead%4+1).ClusterMap().PendingRecovery.GetLossyShards(), keyspace.GroupID(unprovenShard))
 			}
 			require.Contains(t, c.recoverWithLoss(dead).LossyShards, keyspace.GroupID(unprovenShard))
 		})
+	}
+}
+
+func TestProvenLossRefutesTheConfirmationOfAnInterruptedRunAtVersion4(t *testing.T) {
+	for refusalCount := range 2 {
+		c, dead := startClusterWithProvableLoss(t, oldVersion)
+		c.interruptConfirmedRecovery(dead)
+		for range refusalCount {
+			var loss *generation.DataLossError
+			require.ErrorAs(t, c.tryRecover(dead), &loss)
+			require.Contains(t, loss.Shards, keyspace.GroupID(unprovenShard))
+		}
+		require.Contains(t, c.recoverWithLoss(dead).LossyShards, keyspace.GroupID(unprovenShard))
 	}
 }
