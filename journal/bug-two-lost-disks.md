@@ -10,7 +10,7 @@
 **Why no fix exists.** The write was on two disks, and both have lost it, so it can only be reported. Take the copies at the moment when node 1 stops.
 Compare that with a run in which all three nodes lose power at that moment, nothing is written, and at most one disk is lost. All disks have the same bytes in both runs, and
 no process has survived. The second run is within the fault model, and must resume without an operator. Any rule that stops the first also stops every cluster after a power loss.
-A restart marker, a fence or another shard's records detect the copy where they exist. Nobody has tried to refute this argument yet.
+A fence or another shard's records detect the copy where they exist. A restart marker [now does too](bug-elections-ignore-restart-markers.md), so the argument holds only once no marker survives.
 
 **Partly applied transactions** after an accepted loss cannot be completed, because the writes were only in the lost entries. They cannot be undone on the other shards either, where later
 transactions may have read them. They are [listed](bug-partial-transactions-go-unlisted.md) instead.

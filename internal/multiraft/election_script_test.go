@@ -153,9 +153,10 @@ func (s *electionScript) failQuorumCheck(id uint32) {
 	require.Nil(s.t, r.leadership)
 }
 
-// restartOn starts the node id on the disk that restore installs.
+// restartOn starts the node id on the disk that restore installs. It drops the marker, so that only the rule under test can stop an election.
 func (s *electionScript) restartOn(id uint32, restore func()) {
 	restore()
+	s.getNode(id).marker = nil
 	s.start(id)
 	s.Advance(5 * time.Millisecond)
 }

@@ -1,9 +1,23 @@
 package multiraft
 
-import "slices"
+import (
+	"math"
+	"slices"
 
-// A log that has lost its end makes each replica of the node a stale copy, which elections tolerate. The node keeps
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
+)
+
+// A log that has lost its end makes each replica of the node a stale copy, of which elections tolerate one. The node keeps
 // its data, and reports the loss to a recovery, whose operator cannot know of it.
+
+// markStoresStale sets the marker of each store to the end of generation, since the lost entries are unknown. Elections
+// read the marker instead of the report of the log, which lasts while any replica of the node stays untrusted.
+func markStoresStale(marker recovery.Marker, stores []*store, generation uint64) {
+	for _, s := range stores {
+		marker.SetDurableEntry(s.group, recovery.Position{Term: keyspace.GetFirstTerm(generation+1) - 1, Index: math.MaxUint64})
+	}
+}
 
 // checkLostRecords must follow the start of the stored replicas.
 func (w *worker) checkLostRecords() {
@@ -17,7 +31,15 @@ func (w *worker) checkLostRecords() {
 // clearLostRecordsIfReplaced ends the report of the log once all replicas of the node have been trusted. The log of a
 // trusted replica durably has every committed entry that the node has lost.
 func (w *worker) clearLostRecordsIfReplaced() {
-	if !w.hasLostRecords || slices.ContainsFunc(w.replicas, func(r *replica) bool { return !r.recovery.IsTrusted() }) {
+	if !w.hasLostRecords {
+		return
+	}
+	for _, r := range w.replicas {
+		if r.recovery.IsTrusted() {
+			r.runWhenDurable(func() {}) // It resets the marker, even in an idle group.
+		}
+	}
+	if slices.ContainsFunc(w.replicas, func(r *replica) bool { return !r.recovery.IsTrusted() }) {
 		return
 	}
 	w.hasLostRecords = false

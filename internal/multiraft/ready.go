@@ -69,7 +69,7 @@ func (r *replica) writeRecord(entries []*raftpb.Entry) wal.Position {
 	record := r.store.makeRecord(entries)
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
-		r.recovery.RecordWrite(recovery.Position{Term: last.GetTerm(), Index: last.GetIndex()})
+		r.recordWrite(recovery.Position{Term: last.GetTerm(), Index: last.GetIndex()})
 	}
 	r.store.recordPosition, r.lastWrite = r.worker.writer.append(record)
 	r.worker.markDirty(r)

@@ -42,13 +42,32 @@ func (r *replica) markDurable(last recovery.Position) {
 
 // hasLostState reports whether there is evidence that the disk lacks entries that the node has acknowledged.
 func (r *replica) hasLostState() bool {
-	return r.recovery.MayBeRestored() || !r.recovery.IsTrusted() && r.store.getLast().IsBefore(r.worker.config.Marker.GetDurableEntry(r.group))
+	return r.recovery.MayBeRestored() || r.isBehindMarker()
+}
+
+func (r *replica) isBehindMarker() bool {
+	return !r.recovery.IsTrusted() && r.store.getLast().IsBefore(r.worker.config.Marker.GetDurableEntry(r.group))
+}
+
+// isDiskStale is the evidence that counts in elections. It omits MayBeRestored, which a clock can set on all nodes at once,
+// and the entries of an earlier generation, whose loss a recovery has judged.
+func (r *replica) isDiskStale() bool {
+	return r.isBehindMarker() && keyspace.GetGeneration(r.worker.config.Marker.GetDurableEntry(r.group).Term) >= r.worker.topology.generation
+}
+
+// recordWrite must precede a write after which the log ends at last. A leader may replace uncommitted entries with those of
+// an earlier term, and a crash after that write must not leave the marker ahead of an intact log.
+func (r *replica) recordWrite(last recovery.Position) {
+	if last.IsBefore(r.store.getLast()) && !r.isBehindMarker() {
+		r.worker.config.Marker.LimitDurableEntry(r.group, last)
+	}
+	r.recovery.RecordWrite(last)
 }
 
 func (r *replica) attachRecovery() {
 	r.recovery.Attach(recovery.Replica{
 		ID: r.id, GetCommitted: r.store.getCommitted, LacksEntry: r.store.lacksEntry, ListVoterSets: r.listVoterSets, Send: r.send,
-		Contradicts: r.store.contradicts,
+		Contradicts: r.store.contradicts, IsDiskStale: r.isDiskStale,
 	}, r.store.getLast())
 	r.recovery.RaiseFence(r.store.fence)
 }

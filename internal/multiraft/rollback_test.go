@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -75,7 +76,8 @@ func TestRollbackInOneGroupEndsTheTrustInAll(t *testing.T) {
 	require.Len(t, c.histories[1], 10)
 }
 
-// All disks return to an earlier state, but the markers stay. What these remember must not end the trust of the new leader.
+// All disks return to an earlier state, but the markers stay. What these remember must stop the group until a recovery,
+// and must not end the trust of the new leader.
 func TestGroupServesAfterAllDisksWereRestored(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.writeAndWaitForHeartbeats()
@@ -90,10 +92,12 @@ func TestGroupServesAfterAllDisksWereRestored(t *testing.T) {
 		restore()
 	}
 	c.start(threeNodes...)
+	c.requireNoLeader()
+	require.False(t, c.recoverRunningNodes())
 	c.waitUntilConverged()
 	leader := c.getReplica(c.findLeader(0), 0)
 	term := leader.store.term
 	c.writeAndWaitForHeartbeats()
 	require.Equal(t, term, leader.store.term)
-	require.Less(t, term, uint64(10))
+	require.Less(t, term, keyspace.GetFirstTerm(1)+10)
 }

@@ -184,7 +184,7 @@ func (r *replica) installIncomingSpace(state *wire.ReplicaState, keepsLog bool, 
 func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor *replica)) {
 	w, transfer, rebuildTarget := r.worker, r.incoming, r.getRebuildTarget()
 	if state.LogSpace == 0 { // The snapshot replaces the log.
-		r.recovery.RecordWrite(recovery.Position{Term: state.AppliedTerm, Index: state.AppliedIndex})
+		r.recordWrite(recovery.Position{Term: state.AppliedTerm, Index: state.AppliedIndex})
 	}
 	r.writeIncomingSpace(func(space engine.Space) {
 		batch := space.NewBatch()

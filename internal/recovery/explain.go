@@ -24,8 +24,11 @@ func (s *State) ExplainPreVote() string {
 		return fmt.Sprintf("nodes %v have not granted their vote; start them if they are down", missingNodeIDs)
 	case len(missingNodeIDs) > 0:
 		action = fmt.Sprintf("nodes %v have not granted their vote: start them, or %s", missingNodeIDs, action)
-	case t.emptyCount == 1:
+	case t.emptyCount == 1 && t.staleCount == 0:
 		action = "start all nodes that are down, which may have later entries, and only if that fails " + action
+	}
+	if t.staleCount > 0 {
+		action = fmt.Sprintf("%d have lost entries that their disks had stored; %s", t.staleCount, action)
 	}
 	return fmt.Sprintf("of %d voters, %d have restarted or paused and may have an old disk, and %d have no data; %s",
 		t.voterCount, t.recoveringCount, t.emptyCount, action)

@@ -77,6 +77,8 @@ func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign mo
 		return noGrant
 	case voter.isRebuilding():
 		return emptyGrant // A leader has confirmed its membership, so it needs no log check.
+	case voter.isBehindMarker() && m.mutant != electionIgnoresTheMarker:
+		return staleGrant
 	case voter.isRecovering && m.mutant != restartIsTrusted:
 		return recoveringGrant
 	}

@@ -47,12 +47,18 @@ func (m *modelSearch) loseDisk(s *modelState, id int) {
 	}
 	startOn := func(disk modelDisk, step modelStep) {
 		next := m.restart(*s, id, disk)
+		if m.hasMarkers {
+			next.replicas[id].marker = r.getMarkerAbove(disk.last)
+			if m.overlapsWipes && !next.replicas[id].isBehindMarker() {
+				return // Nothing reveals this copy.
+			}
+		}
 		next.used.losses++
 		next.replicas[id].isLost, next.replicas[id].isOnCopy = true, m.checksPlans && !disk.isEmpty
 		m.visit(&next, step)
 	}
 	startOn(modelDisk{isEmpty: true}, modelStep{"replica %d is wiped in term %d", id, r.term})
-	if m.overlapsWipes || m.movesNode {
+	if m.overlapsWipes && !m.hasMarkers || m.movesNode {
 		return
 	}
 	for term := range uint8(len(s.terms)) {

@@ -32,6 +32,7 @@ type modelSearch struct {
 	checksPlans    bool // It adds findUnsafePlan.
 	// overlapsWipes exceeds the fault model: disks are only wiped, but several at a time. The group may then stop.
 	overlapsWipes bool
+	hasMarkers    bool // With overlapsWipes, copies that are behind their markers overlap too.
 	movesNode     bool // See model_fence_test.go.
 
 	seed         maphash.Seed

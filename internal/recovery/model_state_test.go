@@ -99,11 +99,12 @@ type modelProcess struct {
 
 type modelReplica struct {
 	modelProcess
-	membership                 uint8 // Has the bit of each configuration in which the replica is a voter.
-	outgoingOnly, incomingOnly uint8 // Likewise, for the joint configurations in which it is in only one set.
-	isMovable                  bool  // See model_fence_test.go.
-	isLost                     bool  // Its disk counts against the fault model. No rule may read this.
-	isOnCopy                   bool  // It is lost, and the operator knows of the restore. Only a search that checks plans sets it.
+	membership                 uint8       // Has the bit of each configuration in which the replica is a voter.
+	outgoingOnly, incomingOnly uint8       // Likewise, for the joint configurations in which it is in only one set.
+	isMovable                  bool        // See model_fence_test.go.
+	isLost                     bool        // Its disk counts against the fault model. No rule may read this.
+	isOnCopy                   bool        // It is lost, and the operator knows of the restore. Only a search that checks plans sets it.
+	marker                     logPosition // Zero unless the restart marker is ahead of the log. See model_marker_test.go.
 
 	matchIndexes [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
 	grants       [maxModelCampaigns + 1]modelGrant // By campaign.
@@ -123,6 +124,7 @@ const (
 	trustedGrant
 	recoveringGrant
 	emptyGrant
+	staleGrant
 )
 
 func (r *modelReplica) isVoter(configuration uint8) bool { return r.membership>>configuration&1 != 0 }
@@ -143,10 +145,14 @@ func (r *modelReplica) enterTerm(term uint8) {
 }
 
 func (r *modelReplica) endRecovery() {
+	r.marker = logPosition{}
 	r.isRecovering, r.isLost, r.isOnCopy, r.targetIndexes, r.rebuildTarget = false, false, false, [maxModelTerm + 1]uint8{}, logPosition{}
 }
 
 func (r *modelReplica) setLast(last logPosition) {
+	if !last.isBehind(r.marker) {
+		r.marker = logPosition{}
+	}
 	if r.last = last; r.isMovable && r.reached.isBehind(last) {
 		r.reached = last
 	}
@@ -222,6 +228,8 @@ func (k grantKind) addTo(t *tally) {
 		t.recoveringCount++
 	case emptyGrant:
 		t.emptyCount++
+	case staleGrant:
+		t.staleCount++
 	}
 }
 

@@ -12,20 +12,21 @@ type tally struct {
 	trustedCount    int
 	recoveringCount int
 	emptyCount      int
+	staleCount      int // The voters with data that have set IsDiskStale.
 }
 
 func (t tally) getMajority() int { return t.voterCount/2 + 1 }
 
 func (t tally) hasMajority() bool {
-	return t.trustedCount+t.recoveringCount+t.emptyCount >= t.getMajority()
+	return t.trustedCount+t.recoveringCount+t.emptyCount+t.staleCount >= t.getMajority()
 }
 
 func (t tally) hasTrustedMajority() bool { return t.trustedCount >= t.getMajority() }
 
 // isWon also accepts a recovery quorum, which shares two voters with every majority, so that one of the two
-// may have lost state: 2 of 2, 3 of 3, 3 of 4 or 4 of 5. A second empty voter would be a second loss.
+// may have lost state: 2 of 2, 3 of 3, 3 of 4 or 4 of 5. A second empty or stale voter would be a second loss.
 func (t tally) isWon() bool {
-	return t.hasTrustedMajority() || t.trustedCount+t.recoveringCount+min(t.emptyCount, 1) >= t.voterCount-t.getMajority()+2
+	return t.hasTrustedMajority() || t.trustedCount+t.recoveringCount+min(t.emptyCount+t.staleCount, 1) >= t.voterCount-t.getMajority()+2
 }
 
 // countVotes counts at most one of votes for each of voters.
@@ -38,6 +39,8 @@ func (s *State) countVotes(votes messageList, voters []uint64) tally {
 			t.trustedCount++
 		case votes[index].Trust == wire.ReplicaTrust_TRUST_EMPTY:
 			t.emptyCount++
+		case votes[index].IsDiskStale:
+			t.staleCount++
 		default:
 			t.recoveringCount++
 		}

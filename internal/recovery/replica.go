@@ -18,5 +18,7 @@ type Replica struct {
 	// Contradicts reports whether the log has other content for one of the entries. It is not called with nil.
 	Contradicts   func(*wire.EntryChecksums) bool
 	ListVoterSets func() [][]uint64 // Two in a joint configuration, and otherwise one.
-	Send          func(*wire.RaftMessage)
+	// IsDiskStale reports whether the untrusted replica has proof that it has lost durable records of its generation.
+	IsDiskStale func() bool
+	Send        func(*wire.RaftMessage)
 }

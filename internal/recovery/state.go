@@ -79,6 +79,7 @@ func (s *State) RecordWrite(last Position) {
 func (s *State) Stamp(message *wire.RaftMessage) {
 	message.Trust, message.RunId = s.trust, s.runID
 	message.FenceTerm, message.FenceIndex, message.NodeFences = s.fence.Term, s.fence.Index, s.nodeFences
+	message.IsDiskStale = !s.IsTrusted() && s.replica.IsDiskStale()
 	if s.written.Index == 0 || s.IsRebuilding() {
 		message.Trust = wire.ReplicaTrust_TRUST_EMPTY
 	}

@@ -30,6 +30,7 @@ func startTestReplica() *testReplica {
 		GetCommitted:  func() Position { return last },
 		LacksEntry:    func(Position) bool { return false },
 		ListVoterSets: func() [][]uint64 { return [][]uint64{{1, 2, 3, 4, 5}} },
+		IsDiskStale:   func() bool { return false },
 		Send:          r.recordMessage,
 	}, last)
 	return r

@@ -76,7 +76,8 @@ func (l *FileLog) recoverExtent(last *segment) error {
 		return err
 	}
 	isShortened := stored.segmentStart > last.start || stored.segmentStart == last.start && stored.fileSize > last.fileSize
-	l.hasLostRecords.Store(stored.hasLostRecords || isShortened || stored.durable > l.durable)
+	l.hasNewLoss.Store(isShortened || stored.durable > l.durable)
+	l.hasLostRecords.Store(stored.hasLostRecords || l.hasNewLoss.Load())
 	l.extent = extent{segmentStart: last.start, fileSize: last.fileSize, durable: l.durable, hasLostRecords: l.hasLostRecords.Load()}
 	last.recordedSize = last.fileSize
 	return l.persistExtent()
@@ -127,6 +128,9 @@ func (l *FileLog) persistExtent() error {
 
 // HasLostRecords implements Log.
 func (l *FileLog) HasLostRecords() bool { return l.hasLostRecords.Load() }
+
+// TakeNewLoss implements Log.
+func (l *FileLog) TakeNewLoss() bool { return l.hasNewLoss.Swap(false) }
 
 // ClearLostRecords implements Log.
 func (l *FileLog) ClearLostRecords() { l.hasLostRecords.Store(false) }

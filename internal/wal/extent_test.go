@@ -57,11 +57,20 @@ func TestOpenReportsATruncatedSegment(t *testing.T) {
 
 		log := openLog(t, config)
 		require.True(t, log.HasLostRecords(), "the report must outlast a restart")
+		require.False(t, log.TakeNewLoss())
 		require.Equal(t, records, replayAll(log))
 		log.ClearLostRecords()
 		require.NoError(t, log.Close())
 		require.False(t, reportsLostRecords(t, config))
 	}
+}
+
+func TestOpenReportsANewLossOnce(t *testing.T) {
+	config, _ := loseLastRecord(t, 5, 0, truncateContent)
+	log := openLog(t, config)
+	require.True(t, log.TakeNewLoss())
+	require.False(t, log.TakeNewLoss())
+	require.NoError(t, log.Close())
 }
 
 func TestOpenReportsAnErasedRecord(t *testing.T) {

@@ -73,6 +73,7 @@ type FileLog struct {
 
 	checksTruncation atomic.Bool
 	hasLostRecords   atomic.Bool
+	hasNewLoss       atomic.Bool
 
 	writerWakeup   chan struct{}
 	recyclerWakeup chan struct{}

@@ -35,6 +35,8 @@ type Log interface {
 	// HasLostRecords reports whether there is evidence that damage has removed synced records from the end of the
 	// log. It stays true across restarts, until ClearLostRecords.
 	HasLostRecords() bool
+	// TakeNewLoss returns true once if the opening of the log has proven such a loss, rather than read an earlier report.
+	TakeNewLoss() bool
 	// ClearLostRecords must follow the durable replacement of those records. It does not block, so a crash may undo it.
 	ClearLostRecords()
 }

@@ -23,7 +23,7 @@ type Memory struct {
 	waiters     []syncWaiter // In call order.
 	syncCount   int          // The calls of Sync so far.
 
-	hasLostRecords bool
+	hasLostRecords, hasNewLoss bool
 }
 
 type memoryRecord struct {
@@ -55,7 +55,7 @@ func (m *Memory) Crash(random *rand.Rand, scheduleSync func(complete func())) *M
 	if last < len(m.records) {
 		end = m.records[last].position
 	}
-	return &Memory{scheduleSync: scheduleSync, records: slices.Clone(m.records[first:last]), end: end, durable: end, hasLostRecords: m.hasLostRecords}
+	return &Memory{scheduleSync: scheduleSync, records: slices.Clone(m.records[first:last]), end: end, durable: end, hasLostRecords: m.hasLostRecords, hasNewLoss: m.hasNewLoss}
 }
 
 // Clone returns an independent log with all records that are not released, as after a clean restart.
@@ -63,7 +63,7 @@ func (m *Memory) Clone(scheduleSync func(complete func())) *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	records := slices.Clone(m.records[m.countBelow(m.released):])
-	return &Memory{scheduleSync: scheduleSync, records: records, end: m.end, durable: m.end, hasLostRecords: m.hasLostRecords}
+	return &Memory{scheduleSync: scheduleSync, records: records, end: m.end, durable: m.end, hasLostRecords: m.hasLostRecords, hasNewLoss: m.hasNewLoss}
 }
 
 // Truncate removes the records from position onward, as damage to a stopped node's log does.
@@ -71,6 +71,7 @@ func (m *Memory) Truncate(position Position) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.records, m.end, m.durable, m.hasLostRecords = m.records[:m.countBelow(position)], position, position, true
+	m.hasNewLoss = true
 }
 
 // HasLostRecords implements Log.
@@ -78,6 +79,15 @@ func (m *Memory) HasLostRecords() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.hasLostRecords
+}
+
+// TakeNewLoss implements Log.
+func (m *Memory) TakeNewLoss() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	hasNewLoss := m.hasNewLoss
+	m.hasNewLoss = false
+	return hasNewLoss
 }
 
 // ClearLostRecords implements Log.

@@ -379,6 +379,8 @@ type RaftMessage struct {
 	RepairIndex uint64 `protobuf:"varint,40,opt,name=repair_index,json=repairIndex,proto3" json:"repair_index,omitempty"`
 	// In an append: the recipient is a voter. It may still lack the entry of its promotion, and must not refuse entries as a learner.
 	IsRecipientVoter bool `protobuf:"varint,95,opt,name=is_recipient_voter,json=isRecipientVoter,proto3" json:"is_recipient_voter,omitempty"`
+	// The sender is not trusted, and has proof that its disk has lost durable records of this generation.
+	IsDiskStale bool `protobuf:"varint,96,opt,name=is_disk_stale,json=isDiskStale,proto3" json:"is_disk_stale,omitempty"`
 	// In a RAFT_HEARTBEAT: the leader's assessment of the recipient.
 	RecipientLag FollowerLag `protobuf:"varint,26,opt,name=recipient_lag,json=recipientLag,proto3,enum=primakv.wire.FollowerLag" json:"recipient_lag,omitempty"`
 	// The sender's node is short of memory, and its leader should refuse large writes.
@@ -633,6 +635,13 @@ func (x *RaftMessage) GetRepairIndex() uint64 {
 func (x *RaftMessage) GetIsRecipientVoter() bool {
 	if x != nil {
 		return x.IsRecipientVoter
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsDiskStale() bool {
+	if x != nil {
+		return x.IsDiskStale
 	}
 	return false
 }
@@ -1974,7 +1983,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xaa\r\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xce\r\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -2013,7 +2022,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\x05probe\x18\x1e \x01(\v2\x19.primakv.wire.HealthProbeR\x05probe\x12!\n" +
 	"\frepair_index\x18( \x01(\x04R\vrepairIndex\x12,\n" +
-	"\x12is_recipient_voter\x18_ \x01(\bR\x10isRecipientVoter\x12>\n" +
+	"\x12is_recipient_voter\x18_ \x01(\bR\x10isRecipientVoter\x12\"\n" +
+	"\ris_disk_stale\x18` \x01(\bR\visDiskStale\x12>\n" +
 	"\rrecipient_lag\x18\x1a \x01(\x0e2\x19.primakv.wire.FollowerLagR\frecipientLag\x12+\n" +
 	"\x12is_short_of_memory\x18) \x01(\bR\x0fisShortOfMemory\x12(\n" +
 	"\x10is_shutting_down\x18C \x01(\bR\x0eisShuttingDown\x12B\n" +

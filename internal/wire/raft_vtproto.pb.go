@@ -51,6 +51,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Probe = m.Probe.CloneVT()
 	r.RepairIndex = m.RepairIndex
 	r.IsRecipientVoter = m.IsRecipientVoter
+	r.IsDiskStale = m.IsDiskStale
 	r.RecipientLag = m.RecipientLag
 	r.IsShortOfMemory = m.IsShortOfMemory
 	r.IsShuttingDown = m.IsShuttingDown
@@ -521,6 +522,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskStale {
+		i--
+		if m.IsDiskStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsRecipientVoter {
 		i--
@@ -2178,6 +2191,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.IsRecipientVoter {
 		n += 3
 	}
+	if m.IsDiskStale {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3645,6 +3661,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecipientVoter = bool(v != 0)
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7842,6 +7878,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRecipientVoter = bool(v != 0)
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

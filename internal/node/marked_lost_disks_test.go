@@ -1,0 +1,44 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
+)
+
+// Like TestTwoLostDisksDoNotResumeWithoutTheirWrites, but each node keeps its restart marker, which proves its copy stale.
+func TestTwoLostDisksWithMarkersDoNotResumeWithoutTheirWrites(t *testing.T) {
+	for copyCount := 1; copyCount <= 2; copyCount++ {
+		t.Run(fmt.Sprint("copies=", copyCount), func(t *testing.T) {
+			markers := map[uint32]recovery.Marker{1: make(recovery.Marker, 2), 2: make(recovery.Marker, 2), 3: make(recovery.Marker, 2)}
+			c := startCluster(t, 3, 1, Config{OpenMarker: func(_ string, nodeID uint32, _ int) recovery.Marker { return markers[nodeID] }})
+			c.writeValue("old")
+			c.scheduler.Advance(time.Second)
+			c.stopNode(1)
+			copies := map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
+			c.writeValue("new")
+			c.stopNode(2)
+			c.stopNode(3)
+			c.restartNode(1)
+			for number := 2; number <= 3; number++ {
+				if number-1 <= copyCount {
+					require.NoError(t, c.startNode(number, copies[number]))
+				} else {
+					c.startEmptyNode(number, 1)
+				}
+			}
+			c.scheduler.Advance(30 * time.Second)
+			if status := c.getStatus(); status != nil && status.Shards[0].LeaderNodeId != 0 {
+				t.Fatalf("shard 1 has resumed with the value %q, expected no leader", c.readValue())
+			}
+			c.requireRefusal([]keyspace.GroupID{1})
+			require.Equal(t, []keyspace.GroupID{1}, c.recoverWithLoss().LossyShards)
+			require.Equal(t, "old", c.readValue())
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package recovery
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const electionIgnoresTheMarker modelMutant = "an election ignores the restart marker"
+
+func (r *modelReplica) isBehindMarker() bool { return r.last.isBehind(r.marker) }
+
+// getMarkerAbove returns modelReplica.marker for a start on a disk whose log ends at last.
+func (r *modelReplica) getMarkerAbove(last logPosition) logPosition {
+	marker := r.last
+	if r.isBehindMarker() {
+		marker = r.marker
+	}
+	if last.isBehind(marker) {
+		return marker
+	}
+	return logPosition{}
+}
+
+// Any number of disks may be wiped or fall behind their markers. The group may then stop, but loses no committed entry.
+// A marker records no vote, so two of three disks that are lost between two campaigns can still elect two leaders of a term.
+func TestModelWithOverlappingStaleDisks(t *testing.T) {
+	for configurations, limits := range map[string]modelBudget{"12": {2, 1, 1, 2}, "123": {1, 2, 1, 3}} {
+		for _, mutant := range []modelMutant{noMutant, electionIgnoresTheMarker} {
+			t.Run(fmt.Sprint(configurations, " ", mutant), func(t *testing.T) {
+				t.Parallel()
+				search := modelSearch{configurations: []string{configurations}, limits: limits, mutant: mutant, overlapsWipes: true, hasMarkers: true}
+				stateCount, violation := search.run()
+				t.Logf("%d states\n%s", stateCount, violation)
+				require.Equal(t, mutant == noMutant, violation == "")
+			})
+		}
+	}
+}
+
+// Within the fault model, no marker makes a group wait for an operator.
+func TestModelWithMarkers(t *testing.T) {
+	for _, test := range []modelCase{
+		{"12", modelBudget{2, 1, 1, 2}, nil},
+		{"123", modelBudget{1, 1, 2, 2}, nil},
+		{"12345", modelBudget{1, 1, 0, 2}, nil},
+		{"12 12&123 123", modelBudget{1, 0, 0, 2}, nil},
+		{"123 123&12 12", modelBudget{1, 0, 0, 2}, nil},
+	} {
+		t.Run(fmt.Sprint(test.configurations, " ", test.limits), func(t *testing.T) {
+			t.Parallel()
+			search := modelSearch{configurations: strings.Fields(test.configurations), limits: test.limits, mutant: noMutant, hasMarkers: true}
+			_, violation := search.run()
+			require.Empty(t, violation)
+		})
+	}
+}
