@@ -24,6 +24,7 @@ type recovery struct {
 	done   func(Outcome, error) // Nil once called.
 
 	hasAllParticipants bool // A commit or a record has listed the participants, and shards includes them.
+	isBelowHorizon     bool // See wire.TxnStatus.IsBelowHorizon.
 	skipsUnreachable   bool // A request to a secondary is cancelled once its shard is unreachable.
 
 	isCommit  bool // The request is CommitPrepared, which somebody else may also have sent.
@@ -334,6 +335,7 @@ func (r *recovery) finalize(primaryResponse *wire.Response, requested State) {
 		r.refusal = decided.checkState(requested)
 	}
 	participants := primaryResponse.GetStatus().GetParticipants()
+	r.isBelowHorizon = primaryResponse.GetStatus().GetIsBelowHorizon()
 	if decided.outcome.State == Committed && !r.isCommit {
 		// On any other shard, a committed Finalize is an invariant violation.
 		r.shards = nil
@@ -379,7 +381,10 @@ func (r *recovery) visitSecondaries(v visit) {
 		if pendingCount > 0 {
 			return
 		}
-		if added := r.addPossibleParticipants(); len(added) > 0 {
+		if r.isBelowHorizon && !r.hasAllParticipants && !r.id.IsPrimaryFirst && !r.mayHaveWrongPrimary() {
+			// No shard holds or accepts a lock, so only the check of GetStatus remains.
+			r.checkPrimary(func() { r.reportCleanup(firstErr) })
+		} else if added := r.addPossibleParticipants(); len(added) > 0 {
 			visitShards(added)
 		} else {
 			r.reportCleanup(firstErr)

@@ -22,6 +22,7 @@ func (l *leader) buildRecordResponse(id txnstate.ID, record txnstate.Record, err
 	if record.IsDecided() && l.state.HoldsKey(id.Primary) {
 		decision := proof.NewDecision(id.StartTS, record.PrimaryHash, record.CommitTS, record.Participants)
 		response.GetStatus().DecisionProof = l.config.Signer.SignDecision(decision)
+		response.GetStatus().IsBelowHorizon = record.State == wire.TxnState_ABORTED && id.StartTS < l.state.Watermarks().Horizon
 	}
 	return response
 }

@@ -142,9 +142,12 @@ type TxnStatus struct {
 	// Set by the primary's shard if state is terminal. See FinalizeRequest.decision_proof.
 	DecisionProof uint64 `protobuf:"fixed64,7,opt,name=decision_proof,json=decisionProof,proto3" json:"decision_proof,omitempty"`
 	// Prewrite only, if state is PREPARED: authenticates min_commit_ts. See CommitRequest.prewrite_proofs.
-	PrewriteCode  uint64 `protobuf:"fixed64,8,opt,name=prewrite_code,json=prewriteCode,proto3" json:"prewrite_code,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PrewriteCode uint64 `protobuf:"fixed64,8,opt,name=prewrite_code,json=prewriteCode,proto3" json:"prewrite_code,omitempty"`
+	// Set if state is ABORTED and the start timestamp is below the horizon, so no shard holds or accepts a lock of the transaction.
+	// It only saves the cleanup, so earlier versions may omit and ignore it.
+	IsBelowHorizon bool `protobuf:"varint,9,opt,name=is_below_horizon,json=isBelowHorizon,proto3" json:"is_below_horizon,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TxnStatus) Reset() {
@@ -231,6 +234,13 @@ func (x *TxnStatus) GetPrewriteCode() uint64 {
 		return x.PrewriteCode
 	}
 	return 0
+}
+
+func (x *TxnStatus) GetIsBelowHorizon() bool {
+	if x != nil {
+		return x.IsBelowHorizon
+	}
+	return false
 }
 
 // AbortReason is a failure that a rerun of the transaction would not overcome.
@@ -2073,7 +2083,7 @@ var File_wire_txn_proto protoreflect.FileDescriptor
 
 const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xcb\x02\n" +
+	"\x0ewire/txn.proto\x12\fprimakv.wire\"\xf5\x02\n" +
 	"\tTxnStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.primakv.wire.TxnStateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12\"\n" +
@@ -2082,7 +2092,8 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\flock_expired\x18\x05 \x01(\bR\vlockExpired\x12<\n" +
 	"\fabort_reason\x18\x06 \x01(\v2\x19.primakv.wire.AbortReasonR\vabortReason\x12%\n" +
 	"\x0edecision_proof\x18\a \x01(\x06R\rdecisionProof\x12#\n" +
-	"\rprewrite_code\x18\b \x01(\x06R\fprewriteCode\"|\n" +
+	"\rprewrite_code\x18\b \x01(\x06R\fprewriteCode\x12(\n" +
+	"\x10is_below_horizon\x18\t \x01(\bR\x0eisBelowHorizon\"|\n" +
 	"\vAbortReason\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x15\n" +

@@ -32,6 +32,7 @@ func (m *TxnStatus) CloneVT() *TxnStatus {
 	r.AbortReason = m.AbortReason.CloneVT()
 	r.DecisionProof = m.DecisionProof
 	r.PrewriteCode = m.PrewriteCode
+	r.IsBelowHorizon = m.IsBelowHorizon
 	if rhs := m.Participants; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -771,6 +772,16 @@ func (m *TxnStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBelowHorizon {
+		i--
+		if m.IsBelowHorizon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.PrewriteCode != 0 {
 		i -= 8
@@ -2564,6 +2575,9 @@ func (m *TxnStatus) SizeVT() (n int) {
 	if m.PrewriteCode != 0 {
 		n += 9
 	}
+	if m.IsBelowHorizon {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3468,6 +3482,26 @@ func (m *TxnStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PrewriteCode = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBelowHorizon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBelowHorizon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7887,6 +7921,26 @@ func (m *TxnStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PrewriteCode = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBelowHorizon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBelowHorizon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
