@@ -8,7 +8,7 @@
 
 **Fix.** A node reports the size of its files without the log. Placement takes the mean size of a shard replica from that, and chooses a target only if it stays above its reserve with all
 its unfinished copies and a log at its limit. Drains and rebalancing follow the same rule, and `status` asks placement whether a drain is blocked.
-The margin for the log is at most what the shard's fullest remaining member above its reserve has. The copy has priority only if that shard and all shards of the target already have a member below its reserve. So a full cluster can still rebuild a node of equal size.
+The margin for the log is at most what the shard's fullest remaining member above its reserve has. The copy has priority only if that shard and all shards of the target already have a member below its reserve, and the target has fewer replicas than that member. So a full cluster can still rebuild a node of equal size.
 
 **Failed attempt.** A copy first counted as finished once its leader reported the promotion. The target's last report could be older, so the next round still overshot. Now the target's own report decides.
 
@@ -17,6 +17,9 @@ With four disks of 400 MiB, 32 shards and 270 MB, that rule and the original one
 
 The second rule gave the copy priority whenever a member of its own shard was below its reserve. An independent tester (a model) of storage predicted from the code that this spreads:
 the overfilled target limits its other shards, whose copies then have priority too. `TestSurvivorBelowItsReserveDoesNotLetTheOthersFill` failed with `node 2 has 16 replicas`.
+
+The same tester then showed on real nodes that a light load suffices: the log takes a survivor below its reserve for seconds, and the copies of that moment stay. Hence the bound by the member's replica count.
+`TestTwoSurvivorsBrieflyBelowTheirReserveDoNotLetTheThirdFill` failed without it.
 
 **Cost.** The shards that fit nowhere keep two replicas until space or a node is added. The size is a mean, so a shard far above it can still take its target below the reserve.
 Nodes of the previous release report no size, and without any size the old rule applies.

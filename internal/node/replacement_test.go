@@ -122,3 +122,20 @@ func TestStatusDoesNotBlameDisksForAMissingSpareNode(t *testing.T) {
 	c.scheduler.Advance(time.Minute)
 	require.Len(t, c.getStatus().Problems, 1)
 }
+
+func TestTwoSurvivorsBrieflyBelowTheirReserveDoNotLetTheThirdFill(t *testing.T) {
+	c := startClusterOnDisks(t, new(int64(20*simulatedShardSize)))
+	totalBytes := int64(14 * simulatedShardSize)
+	for number := 1; number <= 2; number++ {
+		c.config.GetDiskSpace = func() *wire.DiskSpace { return c.measureSimulatedDisk(number, totalBytes) }
+		c.restartNode(number)
+		c.waitUntilReady()
+	}
+	c.stopNode(4)
+	c.scheduler.Advance(2 * time.Minute)
+	totalBytes = 20 * simulatedShardSize
+	c.scheduler.Advance(time.Minute)
+	for _, node := range c.getStatus().Nodes[:3] {
+		require.Less(t, diskspace.GetLevel(node.Disk), diskspace.Full, "node %d has %d replicas", node.Id, node.ReplicaCount)
+	}
+}

@@ -31,7 +31,8 @@ func (l *layout) estimateShardSize() int64 {
 
 // hasRoomFor reports whether candidate stays above its disk reserve with a replica of g in place of excluded, which may be nil.
 // Below it, all shards of candidate would refuse new data. It keeps a margin for its log, or as much as the fullest remaining
-// member above its reserve has. The copy has priority only if g and all shards of candidate refuse new data anyway.
+// member above its reserve has. The copy has priority only if g and all shards of candidate refuse new data anyway, and
+// candidate gets no more replicas than the full member has: that member may be below its reserve only until its log is released.
 func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 	if g.id == keyspace.MetadataGroup || l.shardSize == 0 {
 		return true
@@ -43,7 +44,7 @@ func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 		case member == excluded:
 		case !member.isBelowReserve():
 			margin = min(margin, diskspace.ProjectHeadroom(member.disk, 0))
-		case candidate.writableShardCount == 0:
+		case candidate.writableShardCount == 0 && candidate.replicaCount < member.replicaCount:
 			return true
 		}
 	}
