@@ -5,6 +5,7 @@ import (
 
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/heaplimit"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wal"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -161,8 +162,12 @@ func (r *replica) truncateLog(end wal.Position) {
 	appliedIndex := r.raft.BasicStatus().Applied
 	replicatedIndex, snapshotIndex := appliedIndex, appliedIndex
 	if r.leadership != nil {
+		// Extra log for an unreachable follower could keep the disk below its reserve indefinitely. A snapshot replaces it.
+		isFull := diskspace.GetLevel(r.worker.config.GetDiskSpace()) >= diskspace.Full
 		for _, p := range r.leadership.peers {
-			replicatedIndex = min(replicatedIndex, r.getProgress(p.id).Match)
+			if !isFull || r.worker.host.health.GetSilentTicks(keyspace.GetNodeID(p.id)) == 0 {
+				replicatedIndex = min(replicatedIndex, r.getProgress(p.id).Match)
+			}
 			if p.snapshot != nil {
 				snapshotIndex = min(snapshotIndex, p.snapshot.minIndex)
 			}
