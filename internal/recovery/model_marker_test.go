@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 const electionIgnoresTheMarker modelMutant = "an election ignores the restart marker"
@@ -25,7 +28,6 @@ func (r *modelReplica) getMarkerAbove(last logPosition) logPosition {
 }
 
 // Any number of disks may be wiped or fall behind their markers. The group may then stop, but loses no committed entry.
-// A marker records no vote, so two of three disks that are lost between two campaigns can still elect two leaders of a term.
 func TestModelWithOverlappingStaleDisks(t *testing.T) {
 	for configurations, limits := range map[string]modelBudget{"12": {2, 1, 1, 2}, "123": {1, 2, 1, 3}} {
 		for _, mutant := range []modelMutant{noMutant, electionIgnoresTheMarker} {
@@ -38,6 +40,17 @@ func TestModelWithOverlappingStaleDisks(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A marker records no vote. See journal/bug-elections-ignore-restart-markers.md.
+func TestModelWithOverlappingStaleDisksAndTwoCampaigns(t *testing.T) {
+	t.Parallel()
+	search := modelSearch{configurations: []string{"123"}, limits: modelBudget{2, 1, 1, 2}, mutant: noMutant, overlapsWipes: true, hasMarkers: true}
+	var violation error
+	if _, trace := search.run(); trace != "" {
+		violation = errors.New(trace)
+	}
+	knownbug.Expect(t, violation)
 }
 
 // Within the fault model, no marker makes a group wait for an operator.

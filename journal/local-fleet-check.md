@@ -1,0 +1,16 @@
+# 216 nodes on one machine
+
+An independent tester (a model) wrote this check: 216 nodes in three zones with 128 shards and `--memory-limit 256MiB` run `bench jobqueue` at 2,000 txn/s and a ledger.
+Eight nodes crash, a zone is down for 12 s, half of the nodes pause for 4 s, all restart, and a coordinator dies with 5,000 prepared transactions of 8 keys and a TTL of 17 s.
+All processes shared 15 CPUs, which they saturated, on a machine with other load.
+
+| build | slowest return to ready | failed of about 300,000 | until a listing showed no lock of the coordinator |
+| --- | ---: | ---: | ---: |
+| 844db250, beside the simulator on 4 of those CPUs | 3.8 s | 95,389 | 57 s |
+| c4ec086 | 7.1 s | 25,181 | 19 s |
+| 844db250 | 8.1 s | 86,029 | 55 s |
+
+In every run, the queue and the ledgers verified, no lock stayed, and no operator was needed.
+
+The slower cleanup is unexplained. Without the job queue, both builds removed the locks within 18 s. In one pair of runs with the job queue but no other fault, both removed most of them within 27 s,
+and in both, listings of locks later failed while the nodes were overloaded. A failed listing counts as locks that remain, so the last column may measure that overload instead.
