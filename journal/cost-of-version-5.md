@@ -10,3 +10,14 @@ It is a closed loop with the default worker count, so a longer latency lowers it
 
 The median rate is 21% lower. [The confirmation of reads](leader-rollback.md#cost) alone cost 27% in a smaller setup, so it is probably most of that.
 The further disk space is probably [the larger ballast](log-in-the-reserve.md). Neither attribution was measured here, and nor was the peak rate with more workers.
+
+## After the second series of fixes
+
+The same command at 30a33292, again in three alternating runs:
+
+| build | txn/s | p99, ms | data directories, MiB |
+| --- | --- | --- | --- |
+| c4ec086 | 26,115, 29,268, 29,734 | 18.4, 15.2, 14.9 | 2,835, 3,286, 3,281 |
+| 30a33292 | 23,524, 24,312, 24,982 | 19.2, 18.8, 18.3 | 4,505, 4,629, 4,789 |
+
+The median is 17% lower. The difference from the 21% above is within the variation of c4ec086. The directories are 41% larger; the share of the ballast in that was not measured.
