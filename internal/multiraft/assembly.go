@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,8 @@ type assembly struct {
 	download     *pageDownload
 
 	committedBySourceID map[uint64]recovery.Position // See recordSourceLog.
+	// statesBySourceID holds each source's latest checkpoint that had the position of target.
+	statesBySourceID map[uint64]*wire.ReplicaState
 }
 
 // pageDownload has one request in flight.
@@ -66,7 +69,7 @@ func (r *replica) tickAssembly() {
 		if r.leadership != nil && r.needsRepair() && r.getRecordFormat() != nil && len(r.leadership.peers) > 0 {
 			r.damage.assembly = &assembly{
 				leadership: r.leadership, target: r.store.checkpoint, delayTicks: assemblyElectionTimeouts * electionTicks,
-				committedBySourceID: map[uint64]recovery.Position{},
+				committedBySourceID: map[uint64]recovery.Position{}, statesBySourceID: map[uint64]*wire.ReplicaState{},
 			}
 		}
 	case a.delayTicks > 1:
@@ -211,8 +214,12 @@ func (r *replica) handlePage(encoded []byte) {
 	r.haltIfUnsupported(wire.CheckKnown(page))
 	if index := page.State.AppliedIndex; index > a.target.AppliedIndex && r.store.termAt(index) == page.State.AppliedTerm {
 		a.target = page.State.CloneVT()
+		clear(a.statesBySourceID)
 		r.startCopy()
 		return
+	}
+	if page.State.AppliedIndex == a.target.AppliedIndex && page.State.AppliedTerm == a.target.AppliedTerm {
+		a.statesBySourceID[a.sourceIDs[0]] = page.State.CloneVT()
 	}
 	end := r.findCurrentEnd(page)
 	records, remainder, err := decodeKeyValues(page.Records)
@@ -238,10 +245,18 @@ func (r *replica) findCurrentEnd(page *wire.RecordPage) []byte {
 	if !isAncestor || state.AppliedIndex > a.target.AppliedIndex {
 		return a.cursor
 	}
-	if changed, found := decodeChanges(a.target).FindChange(a.cursor, state.AppliedIndex); found && bytes.Compare(changed, page.End) < 0 {
-		return changed
+	// A snapshot omits the Changes. Every checkpoint at the target's position follows the same entries, so any of them may prove a range unchanged.
+	end := a.cursor
+	for _, checkpoint := range append(slices.Collect(maps.Values(a.statesBySourceID)), a.target) {
+		changed, found := decodeChanges(checkpoint).FindChange(a.cursor, state.AppliedIndex)
+		if !found || bytes.Compare(changed, page.End) >= 0 {
+			return page.End
+		}
+		if bytes.Compare(changed, end) > 0 {
+			end = changed
+		}
 	}
-	return page.End
+	return end
 }
 
 // importRecords takes all records from the cursor to end.

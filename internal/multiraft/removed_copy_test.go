@@ -234,3 +234,26 @@ func TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation(t *testing.T
 	c.start(1)
 	knownbug.Expect(t, c.checkServes())
 }
+
+// The leader has its checkpoint from a snapshot, which omits the index of the last write.
+func TestRemovedReplicaSuppliesValueToALeaderThatInstalledASnapshot(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+	c.memoryLimit = 1000
+	c.write(0, 20)
+	c.waitUntilConverged()
+	c.flushCheckpoints(3)
+	c.crash(3)
+	c.setPlacement(0, 1, 2)
+	c.waitUntilConverged()
+	c.flushCheckpoints(1, 2)
+	c.setPlacement(0, 4, 1, 2)
+	c.waitUntilConverged()
+	c.waitUntil(time.Minute, func() bool { return c.getReplica(4, 0).leadership != nil })
+	require.Empty(t, c.getReplica(4, 0).store.checkpoint.Changes)
+	c.filter = isNotSnapshot
+	c.corruptValueOn(19, 1, 2)
+	c.Advance(time.Second) // Node 4 learns that it has no successor.
+	c.corruptValueOn(19, 4)
+	c.start(3)
+	require.NoError(t, c.checkServes())
+}
