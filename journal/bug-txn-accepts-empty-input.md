@@ -6,13 +6,13 @@
 
 **Cause.** Only the line `begin` made the parser require `commit`.
 
-**Fix.** Input with neither `begin` nor an operation is a usage error. Every proper prefix of a script with `begin` and `commit` is now refused.
+**First fix.** Input with neither `begin` nor an operation became a usage error. A script without `begin` that was cut between two lines, or within an unquoted value,
+still committed its prefix: a pipe reports the same end of input for a writer that has died as for one that has finished.
 
-**Cost.** A pipeline that may produce no operation must enclose its script in `begin` and `commit`.
+**Fix.** Every script must end with `commit`, and `begin` is optional. That one rule replaces both earlier checks. The error names the line to add.
+A terminal is no exception: after a hangup it also reports the end of input, and a program can write to one, as with `ssh -t`.
 
-**Remaining.** A script without `begin` that is cut between two lines, or within an unquoted value, still commits its prefix. That prefix is byte for byte a documented
-script, and a pipe reports the same end of input for a writer that has died as for one that has finished. So a parser that refuses it also refuses every
-script without `begin`, including the README's.
+**Cost.** Scripts without `commit`, which earlier manuals showed, exit with 2 and change nothing. The previous release refuses `commit` without `begin`, so a script for both needs both.
 
-**Tests.** `TestScriptWhoseWriterDiesBeforeBeginIsRefused` failed before the fix. `testTxn` in `test/e2e` required success for empty input, and now requires it for `begin`, `commit`.
-`TestTruncatedScriptWithoutBeginIsRefused` is an expected failure.
+**Tests.** `TestScriptWhoseWriterDiesBeforeBeginIsRefused` and `TestTruncatedScriptWithoutBeginIsRefused` each failed before their fix.
+`TestScriptParsesWithAnyLineEndingAndByteOrderMark` covers CRLF, a byte order mark and a missing final line feed. The scripts of other tests gained a `commit`.

@@ -32,13 +32,13 @@ The last three fail the transaction, with exit code 5, if their condition on KEY
 A key or value in double quotes can hold spaces and the escapes of Go strings, such as \n, \" and
 \x00. Blank lines and lines that start with # are ignored.
 
-A script that starts with the line "begin" must end with the line "commit", so that truncated input
-changes nothing. Only such a script may have no operation.
+A script must end with the line "commit", so that truncated input changes nothing. It may start with
+the line "begin".
 
 Nothing runs unless every line is valid. A conflict is retried until --timeout. After the commit, each
 get prints one line: the value, quoted if it is not printable, or an empty line if the key is absent.`,
-		Example: `  printf 'put job/1 ready\nadd jobs 1\nget job/1\n' | primakv txn
-  printf 'put "key with spaces" "two\\nlines"\n' | primakv txn`,
+		Example: `  printf 'put job/1 ready\nadd jobs 1\nget job/1\ncommit\n' | primakv txn
+  printf 'put "key with spaces" "two\\nlines"\ncommit\n' | primakv txn`,
 		Args: requireArguments(),
 	}
 	flags, encoding := addRequestFlags(command, defaultRequestTimeout), addEncodingFlag(command)

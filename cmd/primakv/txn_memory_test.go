@@ -18,7 +18,7 @@ func TestReadsOfAScriptRetainABoundedSize(t *testing.T) {
 	const readCount = 2 * primakv.MaxTxnSize / primakv.MaxValueSize
 	client, value := primakvtest.StartCluster(t), strings.Repeat("v", primakv.MaxValueSize)
 	require.NoError(t, client.Update(t.Context(), func(txn *primakv.Txn) error { return txn.Put([]byte("key"), []byte(value)) }))
-	operations, err := parseScript(strings.Repeat("get key\n", readCount)+"get absent\n", encodingText)
+	operations, err := parseScript(strings.Repeat("get key\n", readCount)+"get absent\ncommit\n", encodingText)
 	require.NoError(t, err)
 	output := &txnOutput{encoding: encodingText}
 	require.NoError(t, client.Update(t.Context(), func(txn *primakv.Txn) error {

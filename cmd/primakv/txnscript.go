@@ -56,12 +56,9 @@ func parseScript(script string, encoding encoding) ([]operation, error) {
 			return nil, newUsageError("line %d: %w; nothing was changed", lineNumber, err)
 		}
 	}
-	if parser.hasBegin && !parser.hasCommit {
-		return nil, newUsageError("line %d: the input ends without commit, although it starts with begin; nothing was changed", lineNumber)
-	}
-	// A writer that dies before it has flushed its output leaves no line.
-	if !parser.hasBegin && len(parser.operations) == 0 {
-		return nil, newUsageError("the input has no operation; enclose a script that may be empty in begin and commit")
+	// A writer that dies, or a terminal that hangs up, ends the input like a writer that has finished.
+	if !parser.hasCommit {
+		return nil, newUsageError(`the input ends without commit, so it may be truncated; nothing was changed. If the script is complete, add the line "commit" at its end`)
 	}
 	return parser.operations, nil
 }
@@ -88,9 +85,6 @@ func (p *scriptParser) parseLine(line string) error {
 		}
 		p.hasBegin = true
 	case strings.EqualFold(statement, "commit"):
-		if !p.hasBegin {
-			return errors.New("commit without begin")
-		}
 		p.hasCommit = true
 	default:
 		parsed, err := parseOperation(line, p.encoding)

@@ -10,7 +10,7 @@ import (
 
 func TestParseScript(t *testing.T) {
 	script := "\ufeffget a\r\n\r\n  # comment\n\tPUT  b two  words\nadd c  -5 \n" +
-		`put "d \x00\xff" ""` + "\n" + `put e {"json": "a\nb"}` + "\ndelete \"\\\"\""
+		`put "d \x00\xff" ""` + "\n" + `put e {"json": "a\nb"}` + "\ndelete \"\\\"\"\ncommit"
 	operations, err := parseScript(script, encodingText)
 	require.NoError(t, err)
 	require.Equal(t, []operation{
@@ -24,7 +24,7 @@ func TestParseScript(t *testing.T) {
 }
 
 func TestParseScriptWithConditions(t *testing.T) {
-	operations, err := parseScript("put-if a \"old one\" new one\nput-if-absent b 1\ndelete-if c \"\"", encodingText)
+	operations, err := parseScript("put-if a \"old one\" new one\nput-if-absent b 1\ndelete-if c \"\"\ncommit", encodingText)
 	require.NoError(t, err)
 	require.Equal(t, []operation{
 		{kind: operationPutIf, key: []byte("a"), expected: []byte("old one"), value: []byte("new one")},
@@ -74,7 +74,7 @@ func TestFormattedDataIsPrintableAndParsesBack(t *testing.T) {
 		formatted := encoding.format([]byte(value))
 		require.True(t, isPrintable(formatted), "%q", formatted)
 
-		operations, err := parseScript("put "+encoding.format([]byte("key"))+" "+formatted, encoding)
+		operations, err := parseScript("put "+encoding.format([]byte("key"))+" "+formatted+"\ncommit", encoding)
 		require.NoError(t, err)
 		require.Equal(t, value, string(operations[0].value))
 	})
@@ -82,7 +82,7 @@ func TestFormattedDataIsPrintableAndParsesBack(t *testing.T) {
 
 func TestWhiteSpaceThatCannotBePartOfAValueIsIgnored(t *testing.T) {
 	for script, encoding := range map[string]encoding{"put a  \"b\" \t\r\n": encodingText, "put a\tb\r\n": encodingText, "put 61  62 \n": encodingHex} {
-		operations, err := parseScript(script, encoding)
+		operations, err := parseScript(script+"commit", encoding)
 		require.NoError(t, err)
 		require.Equal(t, []operation{{kind: operationPut, key: []byte("a"), value: []byte("b")}}, operations)
 	}
@@ -102,7 +102,7 @@ func TestScriptThatStartsWithBeginNeedsCommit(t *testing.T) {
 		"begin\nput a 1\n":         "the input ends without commit",
 		"put a 1\nbegin\ncommit":   "line 2: begin must be the first",
 		"begin\nbegin\ncommit":     "line 2: begin must be the first",
-		"put a 1\ncommit":          "line 2: commit without begin",
+		"commit\ncommit":           `line 2: unexpected "commit" after commit`,
 		"begin\ncommit\nput a 1\n": `line 3: unexpected "put a 1" after commit`,
 	} {
 		_, err := parseScript(script, encodingText)

@@ -21,7 +21,7 @@ func testCommandExitCodes(f fixture) {
 	if actual := f.expectExitCode(0, "", "get", "command/binary"); actual != binaryValue {
 		f.Errorf("get printed %q, expected %q", actual, binaryValue)
 	}
-	f.expectExitCode(2, "put command/a 1\nadd command/b text\n", "txn")
+	f.expectExitCode(2, "put command/a 1\nadd command/b text\ncommit\n", "txn")
 	f.expectExitCode(3, "", "get", "command/a")
 	f.expectExitCode(2, "", "put", "", "value")
 	f.expectExitCode(2, strings.Repeat("v", 1<<20+1), "put", "command/a")

@@ -32,7 +32,7 @@ func (c *cluster) writeGeneration(generation int, endpoint string) {
 	for index := range generationKeyCount {
 		fmt.Fprintf(&script, "put %s %d\n", formatGenerationKey(index), generation)
 	}
-	if result := c.runCommand(script.String(), "txn", "--timeout", "100s", "--endpoints", endpoint); result.exitCode != 0 {
+	if result := c.runCommand(script.String()+"commit\n", "txn", "--timeout", "100s", "--endpoints", endpoint); result.exitCode != 0 {
 		c.t.Errorf("write generation %d: %+v", generation, result)
 	}
 }

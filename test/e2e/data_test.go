@@ -66,7 +66,7 @@ func testScan(t *testing.T, cli cli) {
 		fmt.Fprintf(&script, "put scan/%04d %d\n", index, index)
 		fmt.Fprintf(&expected, "scan/%04d\t%d\n", index, index)
 	}
-	cli.withInput(script.String() + "put scan0 outside\n").requireSuccess("txn")
+	cli.withInput(script.String() + "put scan0 outside\ncommit\n").requireSuccess("txn")
 
 	require.Equal(t, expected.String(), cli.requireSuccess("scan", "--prefix", "scan/"))
 	require.Equal(t, "scan/0001\t1\nscan/0002\t2\n", cli.requireSuccess("scan", "--start", "scan/0001", "--end", "scan/0003"))
@@ -77,14 +77,17 @@ func testScan(t *testing.T, cli cli) {
 
 func testTxn(t *testing.T, cli cli) {
 	script := "\ufeffput txn/a two words\r\n\r\n# comment\r\nput \"txn/b c\" \"\"\r\nadd txn/count 5\r\nadd txn/count -2\r\n" +
-		"get txn/a\r\nget txn/absent\r\nget \"txn/b c\""
+		"get txn/a\r\nget txn/absent\r\nget \"txn/b c\"\r\ncommit"
 	require.Equal(t, "two words\n\n\"\"\n", cli.withInput(script).requireSuccess("txn"))
 	require.Equal(t, "\x03\x00\x00\x00\x00\x00\x00\x00", cli.requireSuccess("get", "txn/count"))
 
 	require.JSONEq(t, `{"committed":true,"reads":[{"key":"txn/a","value":"two words","found":true},{"key":"txn/a","found":false}]}`,
-		cli.withInput("get txn/a\ndelete txn/a\nget txn/a\n").requireSuccess("txn", "--json"))
+		cli.withInput("get txn/a\ndelete txn/a\nget txn/a\ncommit\n").requireSuccess("txn", "--json"))
 	require.Empty(t, cli.withInput("begin\ncommit\n").requireSuccess("txn"))
-	cli.withInput("").requireFailure(2, "the input has no operation", "txn")
+	for _, truncated := range []string{"", "put txn/truncated 1\n"} {
+		cli.withInput(truncated).requireFailure(exitUsage, `add the line "commit"`, "txn")
+	}
+	cli.requireFailure(exitNotFound, "txn/truncated", "get", "txn/truncated")
 }
 
 func testRefusedTxn(t *testing.T, cli cli) {
@@ -107,7 +110,7 @@ func testRefusedTxn(t *testing.T, cli cli) {
 		{"add text 1\n", exitFailure, "text"},
 		{"add refused/count 1\nput-if refused/count a b\n", exitUsage, "after an Add"},
 	} {
-		result := cli.withInput("put refused/first v\nget text\n"+test.lines).requireFailure(test.exitCode, test.message, "txn")
+		result := cli.withInput("put refused/first v\nget text\n"+test.lines+"commit\n").requireFailure(test.exitCode, test.message, "txn")
 		require.Empty(t, result.stdout)
 		require.Empty(t, cli.requireSuccess("scan", "--prefix", "refused/"))
 	}
@@ -121,7 +124,7 @@ func testConcurrentTxns(t *testing.T, cli cli) {
 	var processes []*process
 	for index := range 16 {
 		expected = append(expected, fmt.Sprint(index))
-		processes = append(processes, cli.withInput(fmt.Sprintf("get contended\nput contended %d\n", index)).start("txn", "--timeout", "1m"))
+		processes = append(processes, cli.withInput(fmt.Sprintf("get contended\nput contended %d\ncommit\n", index)).start("txn", "--timeout", "1m"))
 	}
 	var observed []string
 	for _, process := range processes {

@@ -73,7 +73,7 @@ func TestLocalSurvivesAKilledNode(t *testing.T) {
 	local := startLocal(t, t.TempDir())
 	require.NoError(t, syscall.Kill(local.pids[0], syscall.SIGKILL))
 	local.waitForOutput("node 1 (pid")
-	local.cli.withInput("put a 1\nput b 2\nput c 3\nput d 4\n").requireSuccess("txn", "--timeout", "1m")
+	local.cli.withInput("put a 1\nput b 2\nput c 3\nput d 4\ncommit\n").requireSuccess("txn", "--timeout", "1m")
 	require.Zero(t, local.stop(syscall.SIGTERM).exitCode)
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // spreadScript writes enough keys to touch every shard of a small cluster.
-var spreadScript = "put " + strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz", ""), " value\nput ") + " value\n"
+var spreadScript = "put " + strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz", ""), " value\nput ") + " value\ncommit\n"
 
 func waitForStatus(t *testing.T, cli cli, text string) result {
 	t.Helper()
