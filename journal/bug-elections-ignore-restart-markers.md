@@ -16,8 +16,8 @@
 A suspected restore of the memory does not count, because a clock can cause one on all nodes at once.
 
 **Limits.** The evidence ends with the marker, at a reboot. Replicas and candidates of the previous release neither send nor read the flag.
-A marker records no vote. The first search of the model, with three voters and two campaigns, found two leaders of one term: one voter is wiped, and another forgets its vote and then catches up to its marker.
-The search with overlapping losses therefore has one campaign for three voters, and `TestModelWithOverlappingStaleDisksAndTwoCampaigns` is an expected failure. Recording the term in the marker would need a new marker format, and was not tried.
+A marker recorded no vote. The first search of the model, with three voters and two campaigns, found two leaders of one term: one voter is wiped, and another forgets its vote and then catches up to its marker.
+That has since been [fixed](bug-marker-forgets-a-stale-disk.md).
 
 **Cost.** After a deliberate restore of two or more directories of a group on running machines, the group waits for `recover --accept-data-loss`.
 

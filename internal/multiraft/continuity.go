@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/internal/continuity"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -58,10 +59,9 @@ func (r *replica) discardEntriesAfter(lastIndex uint64) {
 	if lastIndex == s.lastIndex() || r.isInstallingSnapshot() || r.worker.isFrozen {
 		return
 	}
+	r.recordWrite(recovery.Position{Term: s.termAt(lastIndex), Index: lastIndex})
 	s.truncateSuffix(lastIndex + 1)
 	s.ledTerm, r.heldAcknowledgement = 0, nil
-	r.recovery.RecordWrite(s.getLast())
-	r.worker.config.Marker.LimitDurableEntry(r.group, s.getLast())
 	record := s.makeRecord(nil)
 	record.FirstIndex = lastIndex + 1
 	s.recordPosition, r.lastWrite = r.worker.writer.append(record)

@@ -86,6 +86,9 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 	if config.Log.HasLostRecords() {
 		config.Logger.Warn("the log is damaged, and may have lost its last synced records; `primakv recover` does not count a replica of this node until it has caught up")
 	}
+	if topology.isReplicated {
+		markStaleGroups(&config, stores)
+	}
 	if config.Log.TakeNewLoss() && topology.isReplicated {
 		markStoresStale(config.Marker, stores, topology.generation)
 	}

@@ -1,10 +1,8 @@
 package multiraft
 
 import (
-	"math"
 	"slices"
 
-	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 )
 
@@ -15,7 +13,7 @@ import (
 // read the marker instead of the report of the log, which lasts while any replica of the node stays untrusted.
 func markStoresStale(marker recovery.Marker, stores []*store, generation uint64) {
 	for _, s := range stores {
-		marker.SetDurableEntry(s.group, recovery.Position{Term: keyspace.GetFirstTerm(generation+1) - 1, Index: math.MaxUint64})
+		marker.MarkStale(s.group, generation)
 	}
 }
 
@@ -33,11 +31,6 @@ func (w *worker) checkLostRecords() {
 func (w *worker) clearLostRecordsIfReplaced() {
 	if !w.hasLostRecords {
 		return
-	}
-	for _, r := range w.replicas {
-		if r.recovery.IsTrusted() {
-			r.runWhenDurable(func() {}) // It resets the marker, even in an idle group.
-		}
 	}
 	if slices.ContainsFunc(w.replicas, func(r *replica) bool { return !r.recovery.IsTrusted() }) {
 		return

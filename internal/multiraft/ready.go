@@ -78,13 +78,15 @@ func (r *replica) writeRecord(entries []*raftpb.Entry) wal.Position {
 
 // runWhenDurable calls callback once the replica's records are durable, unless the replica is closed by then.
 func (r *replica) runWhenDurable(callback func()) {
-	last := r.store.getLast()
+	last, ballot := r.store.getLast(), r.store.getBallot()
 	complete := func() {
-		if !r.isClosed {
-			if !r.store.getLast().IsBefore(last) { // abandonLedTerm may have discarded that entry.
-				r.markDurable(last)
-			}
-			callback()
+		if r.isClosed {
+			return
+		}
+		wasTrusted := r.recovery.IsTrusted()
+		r.markDurable(last, ballot)
+		if callback(); !wasTrusted && r.recovery.IsTrusted() {
+			r.markDurable(last, ballot) // An idle group has no later write that would end the evidence of a stale disk.
 		}
 	}
 	if r.lastWrite.isPending() {

@@ -32,11 +32,35 @@ func (w *worker) startReplica(s *store) *replica {
 	return r
 }
 
-// markDurable keeps the marker of a stale disk ahead of its log, until the replica has caught up.
-func (r *replica) markDurable(last recovery.Position) {
-	if !r.hasLostState() {
-		r.worker.config.Marker.SetDurableEntry(r.group, last)
-		r.worker.config.SecondMarker.SetDurableEntry(r.group, last)
+func (s *store) getBallot() recovery.Ballot { return recovery.MakeBallot(s.term, s.vote != 0) }
+
+// markStaleGroups must precede the start of replicated stores. A disk that is behind the marker stays stale until its replica is
+// trusted: a delayed append can return its entries and its term, but not its vote.
+func markStaleGroups(config *Config, stores []*store) {
+	marker, lastEntries := config.Marker, map[keyspace.GroupID]recovery.Position{}
+	for _, s := range stores {
+		lastEntries[s.group] = s.getLast()
+		if ballot := marker.GetDurableBallot(s.group); s.getBallot() < ballot {
+			marker.MarkStale(s.group, keyspace.GetGeneration(ballot.GetTerm()))
+		}
+	}
+	for group := range keyspace.GroupID(len(marker)) {
+		if entry := marker.GetDurableEntry(group); lastEntries[group].IsBefore(entry) {
+			marker.MarkStale(group, keyspace.GetGeneration(entry.Term))
+		}
+	}
+}
+
+// markDurable records a durable state. Only a trusted replica lowers the marker, which may otherwise prove its disk stale.
+func (r *replica) markDurable(last recovery.Position, ballot recovery.Ballot) {
+	config, isTrusted := r.worker.config, r.recovery.IsTrusted()
+	isInLog := !r.store.getLast().IsBefore(last) // discardEntriesAfter may have removed that entry.
+	if isInLog && (isTrusted || config.Marker.GetDurableEntry(r.group).IsBefore(last)) {
+		config.Marker.SetDurableEntry(r.group, last)
+		config.SecondMarker.SetDurableEntry(r.group, last)
+	}
+	if marked := config.Marker.GetDurableBallot(r.group); marked < ballot || isTrusted && marked != ballot {
+		config.Marker.SetDurableBallot(r.group, ballot)
 	}
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -9,7 +10,7 @@ import (
 // MarkerFormatVersion is the version of the layout of a Marker.
 const MarkerFormatVersion = 2
 
-// Marker holds the last durable entry of each group, in memory that outlives the process but is not copied with its
+// Marker holds the last durable entry and ballot of each group, in memory that outlives the process but is not copied with its
 // disk. It can prove that a data directory is stale, but never that it is current. A Marker starts as zeros, and a nil
 // Marker records nothing.
 type Marker []MarkerSlot
@@ -18,8 +19,23 @@ type Marker []MarkerSlot
 type MarkerSlot struct {
 	writeCount atomic.Uint64 // Its lowest bit is the index of the complete entry.
 	entries    [2]Position
-	_          [24]byte // No two slots share a cache line.
+	ballot     atomic.Uint64 // A release that does not write it leaves a lower value, which refutes no disk.
+	_          [16]byte      // No two slots share a cache line.
 }
+
+// Ballot orders the pairs of term and vote of a replica. Raft only raises it.
+type Ballot uint64
+
+// MakeBallot returns the Ballot of a replica in term.
+func MakeBallot(term uint64, hasVoted bool) Ballot {
+	if hasVoted {
+		return Ballot(2*term + 1)
+	}
+	return Ballot(2 * term)
+}
+
+// GetTerm returns the term that MakeBallot has received.
+func (b Ballot) GetTerm() uint64 { return uint64(b) / 2 }
 
 // GetDurableEntry returns the last argument of SetDurableEntry for group, or the zero Position.
 func (m Marker) GetDurableEntry(group keyspace.GroupID) Position {
@@ -36,6 +52,28 @@ func (m Marker) SetDurableEntry(group keyspace.GroupID, entry Position) {
 		slot := &m[group]
 		slot.entries[(slot.writeCount.Load()+1)%2] = entry
 		slot.writeCount.Add(1)
+	}
+}
+
+// GetDurableBallot returns the last argument of SetDurableBallot for group, or 0.
+func (m Marker) GetDurableBallot(group keyspace.GroupID) Ballot {
+	if m == nil {
+		return 0
+	}
+	return Ballot(m[group].ballot.Load())
+}
+
+// SetDurableBallot must precede the sending of the vote in ballot.
+func (m Marker) SetDurableBallot(group keyspace.GroupID, ballot Ballot) {
+	if m != nil {
+		m[group].ballot.Store(uint64(ballot))
+	}
+}
+
+// MarkStale raises the entry of group to the end of generation, which no log of that generation reaches.
+func (m Marker) MarkStale(group keyspace.GroupID, generation uint64) {
+	if end := (Position{keyspace.GetFirstTerm(generation+1) - 1, math.MaxUint64}); m.GetDurableEntry(group).IsBefore(end) {
+		m.SetDurableEntry(group, end)
 	}
 }
 

@@ -77,7 +77,7 @@ func (m *modelSearch) decideGrant(s *modelState, voter modelReplica, campaign mo
 		return noGrant
 	case voter.isRebuilding():
 		return emptyGrant // A leader has confirmed its membership, so it needs no log check.
-	case voter.isBehindMarker() && m.mutant != electionIgnoresTheMarker:
+	case voter.isStale && m.mutant != electionIgnoresTheMarker:
 		return staleGrant
 	case voter.isRecovering && m.mutant != restartIsTrusted:
 		return recoveringGrant

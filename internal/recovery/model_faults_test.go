@@ -48,8 +48,8 @@ func (m *modelSearch) loseDisk(s *modelState, id int) {
 	startOn := func(disk modelDisk, step modelStep) {
 		next := m.restart(*s, id, disk)
 		if m.hasMarkers {
-			next.replicas[id].marker = r.getMarkerAbove(disk.last)
-			if m.overlapsWipes && !next.replicas[id].isBehindMarker() {
+			next.replicas[id].isStale = r.isStale || r.isMarkerAhead(disk)
+			if m.overlapsWipes && !disk.isEmpty && !next.replicas[id].isStale {
 				return // Nothing reveals this copy.
 			}
 		}

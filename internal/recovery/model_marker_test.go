@@ -1,30 +1,18 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 const electionIgnoresTheMarker modelMutant = "an election ignores the restart marker"
 
-func (r *modelReplica) isBehindMarker() bool { return r.last.isBehind(r.marker) }
-
-// getMarkerAbove returns modelReplica.marker for a start on a disk whose log ends at last.
-func (r *modelReplica) getMarkerAbove(last logPosition) logPosition {
-	marker := r.last
-	if r.isBehindMarker() {
-		marker = r.marker
-	}
-	if last.isBehind(marker) {
-		return marker
-	}
-	return logPosition{}
+// isMarkerAhead reports whether the restart marker of r proves disk stale.
+func (r *modelReplica) isMarkerAhead(disk modelDisk) bool {
+	return disk.last.isBehind(r.last) || !disk.isEmpty && MakeBallot(uint64(disk.term), disk.vote != 0) < MakeBallot(uint64(r.term), r.vote != 0)
 }
 
 // Any number of disks may be wiped or fall behind their markers. The group may then stop, but loses no committed entry.
@@ -42,15 +30,13 @@ func TestModelWithOverlappingStaleDisks(t *testing.T) {
 	}
 }
 
-// A marker records no vote. See journal/bug-elections-ignore-restart-markers.md.
+// Two lost disks elect no second leader of a term. See journal/bug-marker-forgets-a-stale-disk.md.
 func TestModelWithOverlappingStaleDisksAndTwoCampaigns(t *testing.T) {
 	t.Parallel()
 	search := modelSearch{configurations: []string{"123"}, limits: modelBudget{2, 1, 1, 2}, mutant: noMutant, overlapsWipes: true, hasMarkers: true}
-	var violation error
-	if _, trace := search.run(); trace != "" {
-		violation = errors.New(trace)
-	}
-	knownbug.Expect(t, violation)
+	stateCount, violation := search.run()
+	t.Logf("%d states", stateCount)
+	require.Empty(t, violation)
 }
 
 // Within the fault model, no marker makes a group wait for an operator.

@@ -99,12 +99,12 @@ type modelProcess struct {
 
 type modelReplica struct {
 	modelProcess
-	membership                 uint8       // Has the bit of each configuration in which the replica is a voter.
-	outgoingOnly, incomingOnly uint8       // Likewise, for the joint configurations in which it is in only one set.
-	isMovable                  bool        // See model_fence_test.go.
-	isLost                     bool        // Its disk counts against the fault model. No rule may read this.
-	isOnCopy                   bool        // It is lost, and the operator knows of the restore. Only a search that checks plans sets it.
-	marker                     logPosition // Zero unless the restart marker is ahead of the log. See model_marker_test.go.
+	membership                 uint8 // Has the bit of each configuration in which the replica is a voter.
+	outgoingOnly, incomingOnly uint8 // Likewise, for the joint configurations in which it is in only one set.
+	isMovable                  bool  // See model_fence_test.go.
+	isLost                     bool  // Its disk counts against the fault model. No rule may read this.
+	isOnCopy                   bool  // It is lost, and the operator knows of the restore. Only a search that checks plans sets it.
+	isStale                    bool  // It has started behind its restart marker, and has not been trusted since.
 
 	matchIndexes [maxModelTerm + 1]uint8           // By term: the highest acknowledged index.
 	grants       [maxModelCampaigns + 1]modelGrant // By campaign.
@@ -145,14 +145,11 @@ func (r *modelReplica) enterTerm(term uint8) {
 }
 
 func (r *modelReplica) endRecovery() {
-	r.marker = logPosition{}
+	r.isStale = false
 	r.isRecovering, r.isLost, r.isOnCopy, r.targetIndexes, r.rebuildTarget = false, false, false, [maxModelTerm + 1]uint8{}, logPosition{}
 }
 
 func (r *modelReplica) setLast(last logPosition) {
-	if !last.isBehind(r.marker) {
-		r.marker = logPosition{}
-	}
 	if r.last = last; r.isMovable && r.reached.isBehind(last) {
 		r.reached = last
 	}
