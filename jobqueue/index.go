@@ -16,6 +16,36 @@ type indexedJob struct {
 	lease Lease // Set if entry is Running.
 }
 
+// The delay between the scans of takeHeadAfterReservations doubles from minReservationPollDelay to maxReservationPollDelay.
+const (
+	minReservationPollDelay = time.Millisecond
+	maxReservationPollDelay = 32 * time.Millisecond
+)
+
+// takeHeadAfterReservations is takeHead for a caller that reports ErrEmpty. The late copy of a scan can reserve an entry for
+// a transaction that has ended, so only a reservation that its owner has confirmed shows that a job is not free. Any other
+// is confirmed, replaced by a lock or ended within rpc.ReservationTimeout.
+func (q *Queue) takeHeadAfterReservations(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) (jobs []indexedJob, isHiding bool, err error) {
+	target := getClientTxn(txn)
+	if target == nil {
+		return q.takeHead(ctx, txn, state, tenant, partition, latest, limit)
+	}
+	checkedCount := 0 // The first scan starts behind the entries that earlier operations of txn have skipped.
+	for delay := minReservationPollDelay; ; delay = min(2*delay, maxReservationPollDelay) {
+		jobs, isHiding, err = q.takeHead(ctx, txn, state, tenant, partition, latest, limit)
+		if len(jobs) > 0 || isHiding || err != nil || target.CountUnconfirmedPages() == checkedCount {
+			return jobs, isHiding, err
+		}
+		checkedCount = target.CountUnconfirmedPages()
+		target.RewindQueueScans()
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		}
+	}
+}
+
 // takeHead returns the first 0 to limit jobs of an index partition whose time is at most latest. It repairs the invalid
 // entries that precede them, so that those block no job. isHiding means that it returns none because of an outage.
 func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) (jobs []indexedJob, isHiding bool, err error) {

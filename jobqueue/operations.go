@@ -95,7 +95,7 @@ func (q *Queue) claimServedPartitions(ctx context.Context, txn Txn, tenant strin
 	servedCount := 1 + max(0, knownCount-1-partition)/configuredCount
 	offset := rand.IntN(servedCount)
 	for index := range servedCount {
-		due, isHiding, err := q.takeHead(ctx, txn, Ready, tenant, partition+(offset+index)%servedCount*configuredCount, now, limit)
+		due, isHiding, err := q.takeHeadAfterReservations(ctx, txn, Ready, tenant, partition+(offset+index)%servedCount*configuredCount, now, limit)
 		switch {
 		case err != nil:
 			return nil, err
@@ -201,7 +201,7 @@ func (q *Queue) RequeueStalled(ctx context.Context, txn Txn, partition int, now 
 	if client := getClient(txn); client != nil && partition == 0 {
 		q.startDiscovery(client)
 	}
-	stalled, _, err := q.takeHead(ctx, txn, Running, "", partition, now, 1)
+	stalled, _, err := q.takeHeadAfterReservations(ctx, txn, Running, "", partition, now, 1)
 	if len(stalled) == 0 {
 		return Job{}, Lease{}, cmp.Or(err, ErrEmpty)
 	}
@@ -226,7 +226,7 @@ func (q *Queue) DeleteOldestBatch(ctx context.Context, txn Txn, state State, par
 	if err := cmp.Or(checkEnded(state), q.checkPartition(state, "", partition), checkBatchSize(limit)); err != nil {
 		return nil, err
 	}
-	ended, _, err := q.takeHead(ctx, txn, state, "", partition, endedBy, limit)
+	ended, _, err := q.takeHeadAfterReservations(ctx, txn, state, "", partition, endedBy, limit)
 	if len(ended) == 0 {
 		return nil, cmp.Or(err, ErrEmpty)
 	}

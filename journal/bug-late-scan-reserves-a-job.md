@@ -28,5 +28,19 @@ it, as for other releases. The leader then ends all reservations of that owner, 
 
 **Cost.** One round trip at the end of a transaction whose scan was resent, as after a failover. Up to 8 KiB for each leader.
 
-**What remains.** The late copy still reserves its entries if the shard's leader has changed since the transaction ended (`TestLateScanHidesNoEntryAtTheNextLeader`, an expected failure), or if the
-scan itself failed. The first needs a replicated list of owners, and was not attempted.
+## Second fix
+
+The late copy still reserved its entries if the shard's leader had changed since the transaction ended, if the scan had failed, or if the release was lost.
+
+- `ErrEmpty` now needs [a confirmed reservation](reservation-confirmation.md), which covers all of these.
+- A leader reserves nothing for a transaction that began before its term, since an earlier leader may have got its release. That needs no replicated list. It declines an early scan with such a timestamp,
+  which costs a client one round trip after a change of leader. Two claims that span the change can get the same job, and one conflicts, as with a lost reservation.
+- A gateway `Scan` that was resent and then failed ended the owner, which all calls of its transaction share. Their reservations ended, and later ones were not made. It now releases only its own keys.
+
+A first version missed that the second claim of a transaction starts behind the entry of the first, and so behind the skipped one. The repeated scan now starts at the head.
+
+**Tests.** `TestLateScanHidesNoEntryAtTheNextLeader`, `TestReservationWithoutAnOwnerCausesNoErrEmpty`, `TestLaterClaimOfATransactionReturnsToAJobThatHasNoOwner` and
+`TestFailedCallOfAResumedTransactionReleasesOnlyItsOwnKeys` failed before. The fault run above was not repeated.
+
+**What remains.** If the scan has failed or the release is lost, claims can take later jobs before the reserved one for 500 ms (`TestClaimPassesNoJobWhoseReservationHasNoOwner`, an expected failure). The entry
+looks like that of a concurrent claim. A claim that waited for all reservations before its own entry would close that, at the price of a further scan in almost every claim of a busy partition. That was not attempted.

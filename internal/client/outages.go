@@ -49,6 +49,20 @@ func (t *Txn) CountUnresolvedPages() int {
 	return t.txn.CountUnresolvedPages()
 }
 
+// CountUnconfirmedPages is coordinator.Txn.CountUnconfirmedPages.
+func (t *Txn) CountUnconfirmedPages() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.txn.CountUnconfirmedPages()
+}
+
+// RewindQueueScans is coordinator.Txn.RewindQueueScans.
+func (t *Txn) RewindQueueScans() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.txn.RewindQueueScans()
+}
+
 // CancelCommitInOutage makes the commit of t end with context.Canceled if the shard of its primary is unavailable.
 // It would otherwise wait for its outcome until that shard returns.
 func (t *Txn) CancelCommitInOutage() {

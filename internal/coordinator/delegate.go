@@ -84,7 +84,7 @@ func isForwardable(request *wire.Request) bool {
 	case *wire.Request_Read, *wire.Request_Scan, *wire.Request_Prewrite, *wire.Request_Validate, *wire.Request_Commit,
 		*wire.Request_Finalize, *wire.Request_Abort, *wire.Request_GetStatus, *wire.Request_InspectLock, *wire.Request_Heartbeat,
 		*wire.Request_AcquireSpans, *wire.Request_ReleaseSpans, *wire.Request_ReleaseReservations, *wire.Request_Pin, *wire.Request_DelegateCommit,
-		*wire.Request_ReportConflict:
+		*wire.Request_ReportConflict, *wire.Request_ConfirmReservations:
 		return true
 	case *wire.Request_GetTimestamps:
 		return body.GetTimestamps.GetCount() == 1 && body.GetTimestamps.Above == 0

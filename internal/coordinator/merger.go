@@ -144,5 +144,8 @@ func (m *shardMerger) addPage(p *page) {
 	if page.GetHasUnresolvedLock() {
 		m.txn.queueScans.unresolvedPageCount.Add(1)
 	}
+	if page.GetHasUnconfirmedReservation() {
+		m.txn.queueScans.unconfirmedPageCount.Add(1)
+	}
 	m.insert(cursor)
 }

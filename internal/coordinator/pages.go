@@ -89,6 +89,7 @@ func (r *pageReader) fetchPage(p *page) {
 		page, memoryErr := t.retainPage(response.GetScan())
 		if options.SkipLocked {
 			t.recordReservations(page.GetEntries())
+			t.scheduleConfirmation(p.cursor.shard, page)
 		}
 		if memoryErr == nil {
 			p.response = page

@@ -31,11 +31,21 @@ type queueScanTable struct {
 	// hasImportedScan is ReadSet.HasSkipLockedScan of a resumed transaction.
 	hasImportedScan bool
 
-	unresolvedPageCount atomic.Int32 // A page may arrive after its caller has stopped waiting.
+	unresolvedPageCount, unconfirmedPageCount atomic.Int32 // A page may arrive after its caller has stopped waiting.
 }
 
 // CountUnresolvedPages returns how many pages of SkipLocked scans may have been empty only because of an outage.
 func (t *Txn) CountUnresolvedPages() int { return int(t.queueScans.unresolvedPageCount.Load()) }
+
+// CountUnconfirmedPages returns how many pages of SkipLocked scans have omitted an entry whose reservation may have no owner.
+func (t *Txn) CountUnconfirmedPages() int { return int(t.queueScans.unconfirmedPageCount.Load()) }
+
+// RewindQueueScans makes the next SkipLocked scan of each range examine all of it.
+func (t *Txn) RewindQueueScans() {
+	for record := range t.queueScans.iterateScans {
+		record.head, record.returnedKeys = record.whole.Start, nil
+	}
+}
 
 func (q *queueScanTable) hasScan() bool { return q.first != nil || q.hasImportedScan }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
+// reservationConfirmDelay exceeds the time from the scan to the prewrite of most transactions, which so confirm nothing.
+const reservationConfirmDelay = rpc.ReservationTimeout / 10
+
 // reservationReleases tracks the end of a transaction's reservations. It belongs to the loop, except for isIncomplete.
 type reservationReleases struct {
 	pendingCount int         // The unanswered requests.
@@ -52,8 +55,9 @@ func (t *Txn) getReservationOwner() uint64 {
 }
 
 // recordResentScan precedes the recordReservations of a skip-locked scan that was sent to shard more than once.
+// A resumed transaction shares its owner with other calls, whose reservations must outlast this one.
 func (t *Txn) recordResentScan(shard keyspace.GroupID) {
-	if !slices.Contains(t.releases.resentScanShards, shard) {
+	if !t.isResumed && !slices.Contains(t.releases.resentScanShards, shard) {
 		t.releases.resentScanShards = append(t.releases.resentScanShards, shard)
 	}
 }
@@ -66,6 +70,24 @@ func (t *Txn) recordReservations(entries []*wire.KeyValue) {
 	if t.updateReleases(); t.isReleased {
 		t.releaseReservations()
 	}
+}
+
+// scheduleConfirmation tells shard that t has received page, if t still holds reservations after reservationConfirmDelay.
+// A resumed transaction does not, since it cannot know whether its caller has received page.
+func (t *Txn) scheduleConfirmation(shard keyspace.GroupID, page *wire.ScanResponse) {
+	if page.GetReservationId() == 0 || t.isResumed {
+		return
+	}
+	t.coordinator.loop.After(reservationConfirmDelay, func() {
+		if len(t.reservedKeys) == 0 {
+			return
+		}
+		body := &wire.ConfirmReservationsRequest{Owner: t.getReservationOwner(), ReservationId: page.ReservationId}
+		for _, entry := range page.Entries {
+			body.Keys = append(body.Keys, entry.Key)
+		}
+		t.coordinator.router.Send(&wire.Request{Group: shard, Body: &wire.Request_ConfirmReservations{ConfirmReservations: body}})
+	})
 }
 
 // forgetWrittenReservations drops the reservations that successful prewrites replaced with locks.

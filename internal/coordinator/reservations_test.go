@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 func TestScanReleasesAnUnreturnedKeyThatWasRead(t *testing.T) {
@@ -32,4 +35,37 @@ func TestAbortedResumedCommitReleasesTheReservationsOfEarlierCalls(t *testing.T)
 		}
 	}
 	require.Equal(t, [][]byte{key2, key3}, releasedKeys)
+}
+
+// fetchReservedEntry lets a SkipLocked scan of txn receive key2 with the reservation ID 7.
+func (h *harness) fetchReservedEntry(txn *Txn, isResent bool) {
+	scan, err := txn.NewScan(KeyRange{key2, keyspace.Successor(key2)}, ScanOptions{Limit: 1, SkipLocked: true})
+	require.NoError(h.t, err)
+	fetched := h.newResult()
+	scan.Fetch(fetched.set)
+	page := &wire.ScanResponse{Entries: []*wire.KeyValue{{Key: key2}}, ReservationId: 7, IsResent: isResent}
+	h.answer(&wire.Response{Body: &wire.Response_Scan{Scan: page}}, "scan@2")
+	fetched.expect()
+	h.skipSent()
+}
+
+func TestOnlyARunningTransactionConfirmsItsReservations(t *testing.T) {
+	h := newHarness(t)
+	running, ended := h.begin(Options{}), h.begin(Options{})
+	for _, txn := range []*Txn{running, ended, h.resume(ReadSet{})} {
+		h.fetchReservedEntry(txn, false)
+	}
+	ended.Discard(errRolledBack)
+	h.skipSent()
+	h.advance(reservationConfirmDelay)
+	expected := &wire.ConfirmReservationsRequest{Owner: running.ID().StartTS, ReservationId: 7, Keys: [][]byte{key2}}
+	require.EqualExportedValues(t, expected, h.expectSent("confirmreservations@2")[0].GetConfirmReservations())
+}
+
+func TestFailedCallOfAResumedTransactionReleasesOnlyItsOwnKeys(t *testing.T) {
+	h := newHarness(t)
+	txn := h.resume(ReadSet{})
+	h.fetchReservedEntry(txn, true)
+	txn.Release()
+	require.Equal(t, [][]byte{key2}, h.expectSent("releasereservations@2")[0].GetReleaseReservations().Keys)
 }

@@ -50,7 +50,7 @@ func IsUrgent(request *wire.Request) bool {
 	switch request.Body.(type) {
 	case *wire.Request_Commit, *wire.Request_Abort, *wire.Request_Finalize, *wire.Request_Validate, *wire.Request_Heartbeat,
 		*wire.Request_ReleaseSpans, *wire.Request_ReleaseReservations, *wire.Request_GetTimestamps, *wire.Request_Forward,
-		*wire.Request_InheritPriority:
+		*wire.Request_InheritPriority, *wire.Request_ConfirmReservations:
 		return true
 	}
 	return false

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +8,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func (h *harness) scanAsOwner(owner uint64) *pendingScan {
@@ -53,11 +51,43 @@ func TestLateScanHidesNoEntryAtTheNextLeader(t *testing.T) {
 	h.replicate()
 	h.scanAsOwner(1).requireEntry(t, entryKey)
 
-	page := h.scanAsOwner(2).response.GetScan()
-	require.NotNil(t, page)
-	var violation error
-	if len(page.Entries) == 0 {
-		violation = errors.New("the scan of an ended transaction has reserved the only entry")
+	h.scanAsOwner(2).requireEntry(t, entryKey)
+}
+
+func (h *harness) confirmReservation(owner, id uint64) {
+	body := &wire.ConfirmReservationsRequest{Owner: owner, ReservationId: id, Keys: [][]byte{[]byte(entryKey)}}
+	h.leader.HandleCall(rpc.Call{Request: &wire.Request{Body: &wire.Request_ConfirmReservations{ConfirmReservations: body}}})
+}
+
+func TestPageReportsAReservationUnlessItsOwnerHasConfirmedIt(t *testing.T) {
+	h := newHarness(t)
+	h.storeEntry(entryKey, 2)
+	hasUnconfirmed := func() bool {
+		scan := h.scanAsOwner(2)
+		scan.requirePage(t, 0, false)
+		return scan.response.GetScan().HasUnconfirmedReservation
 	}
-	knownbug.Expect(t, violation)
+	firstID := h.scanAsOwner(1).response.GetScan().GetReservationId()
+	require.True(t, hasUnconfirmed())
+	h.confirmReservation(3, firstID)
+	require.True(t, hasUnconfirmed(), "after the confirmation of another owner")
+	h.confirmReservation(1, firstID)
+	require.False(t, hasUnconfirmed())
+
+	h.loop.Advance(reservationTimeout + sweepInterval)
+	h.scanAsOwner(1).requireEntry(t, entryKey) // A late copy.
+	h.confirmReservation(1, firstID)
+	require.True(t, hasUnconfirmed(), "after a late confirmation of the first copy")
+}
+
+func TestEarlyScanFromBeforeTheTermIsDeclined(t *testing.T) {
+	h := newHarness(t)
+	h.storeEntry(entryKey, 2)
+	h.oracleCalls = nil
+	h.changeLeader()
+	h.oracleCalls[0](19, nil)
+	h.replicate()
+	require.Nil(t, h.startSkipLockedScan(0).response.GetScan())
+	h.scanAsOwner(2).requireEntry(t, entryKey)
+	h.scanAsOwner(3).requirePage(t, 0, false)
 }

@@ -163,6 +163,8 @@ func (l *leader) dispatch(r request) {
 		l.handleInheritPriority(r, body.InheritPriority)
 	case *wire.Request_ReleaseReservations:
 		l.handleReleaseReservations(r, body.ReleaseReservations)
+	case *wire.Request_ConfirmReservations:
+		l.handleConfirmReservations(r, body.ConfirmReservations)
 	case *wire.Request_Watch:
 		l.handleWatch(r, body.Watch)
 	case *wire.Request_Fence:

@@ -144,6 +144,7 @@ func (l *leader) completeOracleSync(oracleTS keyspace.Timestamp) {
 	}
 	if !l.lease.isFenced {
 		l.lease.isFenced, l.lease.maxTS = true, max(l.lease.maxTS, oracleTS)
+		l.reservations.termStartTS = oracleTS
 		l.wake(&l.waiters[awaitsLease])
 	}
 	checked = slices.DeleteFunc(checked, func(r request) bool {

@@ -102,12 +102,12 @@ func (l *leader) completePrewrite(r request, events *commandEvents) {
 	if events.Prepared != nil {
 		l.trackTxn(events.Prepared, minCommitTS)
 		for _, mutation := range prewrite.Mutations {
-			delete(l.reservations.owners, keyspace.AliasKey(mutation.Key)) // The lock replaces the reservation.
+			delete(l.reservations.byKey, keyspace.AliasKey(mutation.Key)) // The lock replaces the reservation.
 		}
-	} else if prewrite.OnePhase && events.Record.State == wire.TxnState_COMMITTED && len(l.reservations.owners) > 0 {
+	} else if prewrite.OnePhase && events.Record.State == wire.TxnState_COMMITTED && len(l.reservations.byKey) > 0 {
 		for _, mutation := range prewrite.Mutations { // Any owner has read an earlier version, and so cannot take the entry.
 			key := keyspace.AliasKey(mutation.Key)
-			l.releaseReservation(key, l.reservations.owners[key])
+			l.releaseReservation(key, l.reservations.byKey[key].owner)
 		}
 	}
 	response := l.buildRecordResponse(txnstate.ID{StartTS: prewrite.StartTs, Primary: prewrite.Primary}, events.Record, nil)

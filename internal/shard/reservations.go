@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,16 +19,21 @@ const (
 type reservation struct {
 	key       string
 	owner     uint64
-	expiresAt time.Duration
+	expiresAt time.Duration // Also wire.ScanResponse.ReservationId: a copy that follows a confirmed scan has a later one.
+	// isConfirmed means that the owner has received the entry. Otherwise the scan may be a late copy, and its owner may have ended.
+	isConfirmed bool
 }
 
 // reservationTable keeps concurrent skip-locked scans from returning the same entries. It is
 // advisory: a lost reservation costs a conflict.
 type reservationTable struct {
-	owners   map[string]uint64
+	byKey    map[string]reservation
 	byExpiry []reservation // Includes released reservations until they expire.
 	// endedOwners holds the latest transactions that have ended although a copy of their scan may still arrive.
 	endedOwners []uint64
+	// termStartTS is the oracle's first timestamp in this term. A transaction that began earlier may be in the
+	// endedOwners of another leader, so it reserves nothing.
+	termStartTS keyspace.Timestamp
 }
 
 // isTaken reports whether a skip-locked scan of owner at ts must skip key. The sweeper
@@ -64,24 +70,49 @@ func (l *leader) isFreeReleasedPut(held *lock, ts keyspace.Timestamp, owner uint
 }
 
 func (t *reservationTable) isReservedByOther(key []byte, owner uint64) bool {
-	current, isReserved := t.owners[string(key)]
-	return isReserved && current != owner
+	current, isReserved := t.byKey[string(key)]
+	return isReserved && current.owner != owner
 }
 
-func (l *leader) reserveEntries(entries []*wire.KeyValue, owner uint64) {
+// hasUnconfirmedReservation reports whether key is reserved by another transaction than owner, which may have ended. An
+// owner that has confirmed does not end before the leader has answered its release, or the reservation has expired.
+func (l *leader) hasUnconfirmedReservation(key []byte, owner uint64) bool {
+	current, isReserved := l.reservations.byKey[string(key)]
+	return isReserved && current.owner != owner && (!current.isConfirmed || current.expiresAt <= l.config.Loop.Now())
+}
+
+// mayPrecedeTerm reports whether the transaction of scan may have begun before the term of this leader.
+func (t *reservationTable) mayPrecedeTerm(scan *wire.ScanRequest) bool {
+	return cmp.Or(scan.Ts, scan.SinceTs) <= t.termStartTS
+}
+
+// reserveEntries returns wire.ScanResponse.ReservationId.
+func (l *leader) reserveEntries(entries []*wire.KeyValue, scan scanQuery) (id uint64) {
 	table := &l.reservations
-	if len(entries) == 0 || slices.Contains(table.endedOwners, owner) {
-		return
+	if len(entries) == 0 || table.mayPrecedeTerm(scan.ScanRequest) || slices.Contains(table.endedOwners, scan.owner) {
+		return 0
 	}
-	if table.owners == nil {
-		table.owners = map[string]uint64{}
+	if table.byKey == nil {
+		table.byKey = map[string]reservation{}
 	}
+	expiresAt := l.config.Loop.Now() + reservationTimeout
 	for _, entry := range entries[:min(len(entries), maxReservationCount-len(table.byExpiry))] {
-		key := string(entry.Key)
-		table.owners[key] = owner
-		table.byExpiry = append(table.byExpiry, reservation{key, owner, l.config.Loop.Now() + reservationTimeout})
+		reserved := reservation{key: string(entry.Key), owner: scan.owner, expiresAt: expiresAt}
+		table.byKey[reserved.key], table.byExpiry = reserved, append(table.byExpiry, reserved)
 		l.scheduleSweep()
 	}
+	return uint64(expiresAt)
+}
+
+func (l *leader) handleConfirmReservations(r request, confirmation *wire.ConfirmReservationsRequest) {
+	for _, key := range confirmation.Keys {
+		current, isReserved := l.reservations.byKey[string(key)]
+		if isReserved && current.owner == confirmation.Owner && uint64(current.expiresAt) == confirmation.ReservationId {
+			current.isConfirmed = true
+			l.reservations.byKey[current.key] = current
+		}
+	}
+	r.Reply(new(wire.Response))
 }
 
 func (l *leader) handleReleaseReservations(r request, release *wire.ReleaseReservationsRequest) {
@@ -107,8 +138,8 @@ func (l *leader) endReservationOwner(owner uint64) {
 
 // releaseReservation ends a reservation that no lock has replaced.
 func (l *leader) releaseReservation(key string, owner uint64) {
-	if current, isReserved := l.reservations.owners[key]; isReserved && current == owner {
-		delete(l.reservations.owners, key)
+	if current, isReserved := l.reservations.byKey[key]; isReserved && current.owner == owner {
+		delete(l.reservations.byKey, key)
 		l.watches.NotifyKey(key, 0)
 	}
 }

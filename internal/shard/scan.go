@@ -23,20 +23,23 @@ type scanQuery struct {
 	remainder         *wire.KeyRange // The part of Range that is not known to be empty at ts.
 	emptyPreloadCount int
 	arrivedAt         time.Duration
+
+	hasUnconfirmedReservation bool // As in wire.ScanResponse.
 }
 
 func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	scan := scanQuery{ScanRequest: body, ts: l.chooseReadTS(body.Ts, body.SinceTs), owner: cmp.Or(body.Owner, body.Ts)}
 	scan.remainder, scan.emptyPreloadCount = cmp.Or(r.scanRemainder, body.Range), r.emptyPreloadCount
 	scan.arrivedAt = r.deadline - rpc.MaxWait
-	if scan.ts == 0 {
+	// The sender repeats a declined early scan with its start timestamp, which lets it reserve.
+	if scan.ts == 0 || scan.SkipLocked && scan.Ts == 0 && l.reservations.mayPrecedeTerm(body) {
 		r.Reply(new(wire.Response))
 		return
 	}
 	if !l.tryStartRead(r, scan.ts, scan.ts) {
 		return
 	}
-	entries, takenKeys, pause, abortingLock := l.collectEntries(scan)
+	entries, takenKeys, pause, abortingLock := l.collectEntries(&scan)
 	if abortingLock != nil {
 		l.waitForLock(r, abortingLock)
 		return
@@ -59,7 +62,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	}
 	if scan.SkipLocked {
 		var boundary []byte
-		if entries, boundary = l.mergeReleasedPuts(scan, examined, entries); boundary != nil {
+		if entries, boundary = l.mergeReleasedPuts(&scan, examined, entries); boundary != nil {
 			_, remainder = splitRange(scan.Range, boundary, scan.Reverse)
 		}
 	}
@@ -77,8 +80,9 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 	if nextKey != nil {
 		_, remainder = splitRange(scan.Range, getBoundaryBefore(scan, nextKey), scan.Reverse)
 	}
+	response := &wire.ScanResponse{Entries: entries, Remainder: remainder, NextKey: nextKey, HasUnresolvedLock: hasUnresolvedLock}
 	if scan.SkipLocked {
-		l.reserveEntries(entries, scan.owner)
+		response.ReservationId, response.HasUnconfirmedReservation = l.reserveEntries(entries, scan), scan.hasUnconfirmedReservation
 		if len(entries) == 0 && remainder == nil {
 			l.watches.RepeatOffer(keyspace.AliasKey(scan.Range.GetStart()))
 		}
@@ -86,7 +90,6 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 		return
 	}
 	l.counters.Scans++
-	response := &wire.ScanResponse{Entries: entries, Remainder: remainder, NextKey: nextKey, HasUnresolvedLock: hasUnresolvedLock}
 	if scan.SkipLocked {
 		response.Validity = l.startValidity(scan.SinceTs, scan.ts)
 		for _, entry := range entries {
@@ -101,7 +104,7 @@ func (l *leader) handleScan(r request, body *wire.ScanRequest) {
 // collectEntries returns one page of the entries that are in memory. pause.Resume separates the examined
 // part of the range from the rest. The page is invalid if there is an abortingLock: see findAbortingLock.
 // takenKeys holds the stored keys that a skip-locked scan has passed and that are locked for a put or an add.
-func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, takenKeys map[string]bool, pause mvcc.Pause, abortingLock *lock) {
+func (l *leader) collectEntries(scan *scanQuery) (entries []*wire.KeyValue, takenKeys map[string]bool, pause mvcc.Pause, abortingLock *lock) {
 	limit := min(int(scan.Limit), maxScanEntryCount)
 	options := mvcc.ScanOptions{
 		Start: scan.remainder.GetStart(), End: scan.remainder.GetEnd(), TS: scan.ts, Reverse: scan.Reverse, SkipChanged: scan.SkipLocked,
@@ -110,6 +113,7 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, taken
 	size := 0
 	pause = l.store.Scan(options, func(key, value []byte) bool {
 		if scan.SkipLocked && l.isTaken(key, scan.ts, scan.owner) {
+			l.recordSkippedKey(scan, key)
 			if held := l.locks.GetLocks(key); held != nil && held.Mutation.Operation != wire.Operation_DELETE {
 				if takenKeys == nil {
 					takenKeys = map[string]bool{}
@@ -125,12 +129,16 @@ func (l *leader) collectEntries(scan scanQuery) (entries []*wire.KeyValue, taken
 		buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 		entries = append(entries, &wire.KeyValue{Key: buffer[:len(key)], Value: buffer[len(key):]})
 		size += len(buffer)
-		return !isPageFull(scan, len(entries), size)
+		return !isPageFull(*scan, len(entries), size)
 	})
-	if !isPageFull(scan, len(entries), size) {
+	if !isPageFull(*scan, len(entries), size) {
 		return entries, takenKeys, pause, abortingLock
 	}
-	return entries, takenKeys, mvcc.Pause{Resume: getBoundaryAfter(scan, entries[len(entries)-1].Key)}, nil
+	return entries, takenKeys, mvcc.Pause{Resume: getBoundaryAfter(*scan, entries[len(entries)-1].Key)}, nil
+}
+
+func (l *leader) recordSkippedKey(scan *scanQuery, key []byte) {
+	scan.hasUnconfirmedReservation = scan.hasUnconfirmedReservation || l.hasUnconfirmedReservation(key, scan.owner)
 }
 
 // splitRange cuts whole at boundary. remainder is nil if it is empty.
@@ -181,7 +189,7 @@ func (l *leader) findScanBlocker(ts keyspace.Timestamp, examined *wire.KeyRange)
 // applied yet, so that a worker finds the job whose enqueue was just acknowledged. Waiting for them
 // instead would make every waiting scan start again after each one. See journal/watches.md. boundary is
 // the new end of the page, or nil if that stays.
-func (l *leader) mergeReleasedPuts(scan scanQuery, examined *wire.KeyRange, stored []*wire.KeyValue) (entries []*wire.KeyValue, boundary []byte) {
+func (l *leader) mergeReleasedPuts(scan *scanQuery, examined *wire.KeyRange, stored []*wire.KeyValue) (entries []*wire.KeyValue, boundary []byte) {
 	entries = stored
 	for held := range l.locks.IterateReleasedPuts(examined.GetStart(), examined.GetEnd()) {
 		if l.isFreeReleasedPut(held, scan.ts, scan.owner) {
@@ -189,6 +197,8 @@ func (l *leader) mergeReleasedPuts(scan scanQuery, examined *wire.KeyRange, stor
 			if entries = append(entries, entry); !scan.KeysOnly {
 				entry.Value = l.locks.GetMutationValue(held.Txn, held.Mutation)
 			}
+		} else {
+			l.recordSkippedKey(scan, held.Mutation.Key)
 		}
 	}
 	if len(entries) == len(stored) {
@@ -200,8 +210,8 @@ func (l *leader) mergeReleasedPuts(scan scanQuery, examined *wire.KeyRange, stor
 	}
 	size := 0
 	for index, entry := range entries {
-		if size += len(entry.Key) + len(entry.Value); isPageFull(scan, index+1, size) {
-			return entries[:index+1], getBoundaryAfter(scan, entry.Key)
+		if size += len(entry.Key) + len(entry.Value); isPageFull(*scan, index+1, size) {
+			return entries[:index+1], getBoundaryAfter(*scan, entry.Key)
 		}
 	}
 	return entries, nil

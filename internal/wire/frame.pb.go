@@ -278,6 +278,7 @@ type Request struct {
 	//	*Request_InheritPriority
 	//	*Request_ReportConflict
 	//	*Request_ReleaseReservations
+	//	*Request_ConfirmReservations
 	//	*Request_ListLocks
 	//	*Request_Watch
 	//	*Request_Fence
@@ -495,6 +496,15 @@ func (x *Request) GetReleaseReservations() *ReleaseReservationsRequest {
 	return nil
 }
 
+func (x *Request) GetConfirmReservations() *ConfirmReservationsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ConfirmReservations); ok {
+			return x.ConfirmReservations
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetListLocks() *ListLocksRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ListLocks); ok {
@@ -668,6 +678,10 @@ type Request_ReleaseReservations struct {
 	ReleaseReservations *ReleaseReservationsRequest `protobuf:"bytes,16,opt,name=release_reservations,json=releaseReservations,proto3,oneof"`
 }
 
+type Request_ConfirmReservations struct {
+	ConfirmReservations *ConfirmReservationsRequest `protobuf:"bytes,36,opt,name=confirm_reservations,json=confirmReservations,proto3,oneof"`
+}
+
 type Request_ListLocks struct {
 	ListLocks *ListLocksRequest `protobuf:"bytes,17,opt,name=list_locks,json=listLocks,proto3,oneof"`
 }
@@ -751,6 +765,8 @@ func (*Request_InheritPriority) isRequest_Body() {}
 func (*Request_ReportConflict) isRequest_Body() {}
 
 func (*Request_ReleaseReservations) isRequest_Body() {}
+
+func (*Request_ConfirmReservations) isRequest_Body() {}
 
 func (*Request_ListLocks) isRequest_Body() {}
 
@@ -1371,7 +1387,7 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x06sender\x18\x04 \x01(\v2\x1c.primakv.wire.SenderIdentityR\x06sender\"/\n" +
 	"\x0eSenderIdentity\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xcc\x0e\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xab\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
@@ -1393,7 +1409,8 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\rrelease_spans\x18\x0e \x01(\v2!.primakv.wire.ReleaseSpansRequestH\x00R\freleaseSpans\x12Q\n" +
 	"\x10inherit_priority\x18  \x01(\v2$.primakv.wire.InheritPriorityRequestH\x00R\x0finheritPriority\x12N\n" +
 	"\x0freport_conflict\x18! \x01(\v2#.primakv.wire.ReportConflictRequestH\x00R\x0ereportConflict\x12]\n" +
-	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12?\n" +
+	"\x14release_reservations\x18\x10 \x01(\v2(.primakv.wire.ReleaseReservationsRequestH\x00R\x13releaseReservations\x12]\n" +
+	"\x14confirm_reservations\x18$ \x01(\v2(.primakv.wire.ConfirmReservationsRequestH\x00R\x13confirmReservations\x12?\n" +
 	"\n" +
 	"list_locks\x18\x11 \x01(\v2\x1e.primakv.wire.ListLocksRequestH\x00R\tlistLocks\x122\n" +
 	"\x05watch\x182 \x01(\v2\x1a.primakv.wire.WatchRequestH\x00R\x05watch\x122\n" +
@@ -1525,28 +1542,29 @@ var file_wire_frame_proto_goTypes = []any{
 	(*InheritPriorityRequest)(nil),     // 22: primakv.wire.InheritPriorityRequest
 	(*ReportConflictRequest)(nil),      // 23: primakv.wire.ReportConflictRequest
 	(*ReleaseReservationsRequest)(nil), // 24: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 25: primakv.wire.ListLocksRequest
-	(*WatchRequest)(nil),               // 26: primakv.wire.WatchRequest
-	(*FenceRequest)(nil),               // 27: primakv.wire.FenceRequest
-	(*SettlementRequest)(nil),          // 28: primakv.wire.SettlementRequest
-	(*DelegateCommitRequest)(nil),      // 29: primakv.wire.DelegateCommitRequest
-	(*GetTimestampsRequest)(nil),       // 30: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 31: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 32: primakv.wire.RestoreState
-	(*GetClusterMapRequest)(nil),       // 33: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 34: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 35: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 36: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 37: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 38: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 39: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 40: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 41: primakv.wire.AdminResponse
-	(*WatchResponse)(nil),              // 42: primakv.wire.WatchResponse
-	(*FenceResponse)(nil),              // 43: primakv.wire.FenceResponse
-	(*SettlementResponse)(nil),         // 44: primakv.wire.SettlementResponse
-	(*InferredLoop)(nil),               // 45: primakv.wire.InferredLoop
-	(TxnState)(0),                      // 46: primakv.wire.TxnState
+	(*ConfirmReservationsRequest)(nil), // 25: primakv.wire.ConfirmReservationsRequest
+	(*ListLocksRequest)(nil),           // 26: primakv.wire.ListLocksRequest
+	(*WatchRequest)(nil),               // 27: primakv.wire.WatchRequest
+	(*FenceRequest)(nil),               // 28: primakv.wire.FenceRequest
+	(*SettlementRequest)(nil),          // 29: primakv.wire.SettlementRequest
+	(*DelegateCommitRequest)(nil),      // 30: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 31: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 32: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 33: primakv.wire.RestoreState
+	(*GetClusterMapRequest)(nil),       // 34: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 35: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 36: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 37: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 38: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 39: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 40: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 41: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 42: primakv.wire.AdminResponse
+	(*WatchResponse)(nil),              // 43: primakv.wire.WatchResponse
+	(*FenceResponse)(nil),              // 44: primakv.wire.FenceResponse
+	(*SettlementResponse)(nil),         // 45: primakv.wire.SettlementResponse
+	(*InferredLoop)(nil),               // 46: primakv.wire.InferredLoop
+	(TxnState)(0),                      // 47: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
@@ -1568,40 +1586,41 @@ var file_wire_frame_proto_depIdxs = []int32{
 	22, // 16: primakv.wire.Request.inherit_priority:type_name -> primakv.wire.InheritPriorityRequest
 	23, // 17: primakv.wire.Request.report_conflict:type_name -> primakv.wire.ReportConflictRequest
 	24, // 18: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
-	25, // 19: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	26, // 20: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
-	27, // 21: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
-	28, // 22: primakv.wire.Request.settlement:type_name -> primakv.wire.SettlementRequest
-	6,  // 23: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
-	29, // 24: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
-	30, // 25: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	31, // 26: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	32, // 27: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
-	4,  // 28: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	33, // 29: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	34, // 30: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
-	8,  // 31: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	35, // 32: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	36, // 33: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	37, // 34: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	38, // 35: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	39, // 36: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	40, // 37: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 38: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	42, // 39: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
-	32, // 40: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
-	43, // 41: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
-	44, // 42: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
-	45, // 43: primakv.wire.Response.inferred_loop:type_name -> primakv.wire.InferredLoop
-	7,  // 44: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	46, // 45: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
-	8,  // 46: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
-	0,  // 47: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	25, // 19: primakv.wire.Request.confirm_reservations:type_name -> primakv.wire.ConfirmReservationsRequest
+	26, // 20: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
+	27, // 21: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
+	28, // 22: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
+	29, // 23: primakv.wire.Request.settlement:type_name -> primakv.wire.SettlementRequest
+	6,  // 24: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
+	30, // 25: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	31, // 26: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	32, // 27: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	33, // 28: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	4,  // 29: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
+	34, // 30: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	35, // 31: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	8,  // 32: primakv.wire.Response.error:type_name -> primakv.wire.Error
+	36, // 33: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	37, // 34: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	38, // 35: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	39, // 36: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	40, // 37: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	41, // 38: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	42, // 39: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	43, // 40: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	33, // 41: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
+	44, // 42: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
+	45, // 43: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
+	46, // 44: primakv.wire.Response.inferred_loop:type_name -> primakv.wire.InferredLoop
+	7,  // 45: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
+	47, // 46: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	8,  // 47: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
+	0,  // 48: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1632,6 +1651,7 @@ func file_wire_frame_proto_init() {
 		(*Request_InheritPriority)(nil),
 		(*Request_ReportConflict)(nil),
 		(*Request_ReleaseReservations)(nil),
+		(*Request_ConfirmReservations)(nil),
 		(*Request_ListLocks)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Fence)(nil),

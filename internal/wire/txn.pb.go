@@ -887,9 +887,13 @@ type ScanResponse struct {
 	// Only for an empty page of skip_locked: the range has a lock whose primary does not answer.
 	HasUnresolvedLock bool `protobuf:"varint,7,opt,name=has_unresolved_lock,json=hasUnresolvedLock,proto3" json:"has_unresolved_lock,omitempty"`
 	// Set by a delegate that has sent a scan with skip_locked more than once. A client may ignore it.
-	IsResent      bool `protobuf:"varint,8,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsResent bool `protobuf:"varint,8,opt,name=is_resent,json=isResent,proto3" json:"is_resent,omitempty"`
+	// Only with skip_locked: identifies the reservations of entries in a ConfirmReservationsRequest. 0 if there are none.
+	ReservationId uint64 `protobuf:"varint,9,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// Only with skip_locked: the page omits an entry with a reservation whose owner may have ended.
+	HasUnconfirmedReservation bool `protobuf:"varint,10,opt,name=has_unconfirmed_reservation,json=hasUnconfirmedReservation,proto3" json:"has_unconfirmed_reservation,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -974,6 +978,20 @@ func (x *ScanResponse) GetHasUnresolvedLock() bool {
 func (x *ScanResponse) GetIsResent() bool {
 	if x != nil {
 		return x.IsResent
+	}
+	return false
+}
+
+func (x *ScanResponse) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *ScanResponse) GetHasUnconfirmedReservation() bool {
+	if x != nil {
+		return x.HasUnconfirmedReservation
 	}
 	return false
 }
@@ -1869,6 +1887,69 @@ func (x *ReleaseReservationsRequest) GetKeys() [][]byte {
 	return nil
 }
 
+// ConfirmReservationsRequest shows that a running transaction has received a page, and so will end its reservations.
+type ConfirmReservationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ScanRequest.
+	Owner uint64 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// From the ScanResponse.
+	ReservationId uint64   `protobuf:"varint,2,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmReservationsRequest) Reset() {
+	*x = ConfirmReservationsRequest{}
+	mi := &file_wire_txn_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmReservationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmReservationsRequest) ProtoMessage() {}
+
+func (x *ConfirmReservationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_txn_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmReservationsRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmReservationsRequest) Descriptor() ([]byte, []int) {
+	return file_wire_txn_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ConfirmReservationsRequest) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *ConfirmReservationsRequest) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *ConfirmReservationsRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type ListLocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lists the transactions whose start timestamp is at least this.
@@ -1888,7 +1969,7 @@ type ListLocksRequest struct {
 
 func (x *ListLocksRequest) Reset() {
 	*x = ListLocksRequest{}
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1981,7 @@ func (x *ListLocksRequest) String() string {
 func (*ListLocksRequest) ProtoMessage() {}
 
 func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[22]
+	mi := &file_wire_txn_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1994,7 @@ func (x *ListLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksRequest.ProtoReflect.Descriptor instead.
 func (*ListLocksRequest) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{22}
+	return file_wire_txn_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLocksRequest) GetMinStartTs() uint64 {
@@ -1969,7 +2050,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2062,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[23]
+	mi := &file_wire_txn_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2075,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{23}
+	return file_wire_txn_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLocksResponse) GetTransactions() []*TxnLocks {
@@ -2023,7 +2104,7 @@ type TxnLocks struct {
 
 func (x *TxnLocks) Reset() {
 	*x = TxnLocks{}
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2116,7 @@ func (x *TxnLocks) String() string {
 func (*TxnLocks) ProtoMessage() {}
 
 func (x *TxnLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_txn_proto_msgTypes[24]
+	mi := &file_wire_txn_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2129,7 @@ func (x *TxnLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnLocks.ProtoReflect.Descriptor instead.
 func (*TxnLocks) Descriptor() ([]byte, []int) {
-	return file_wire_txn_proto_rawDescGZIP(), []int{24}
+	return file_wire_txn_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TxnLocks) GetStartTs() uint64 {
@@ -2143,7 +2224,7 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\x11needs_first_entry\x18\n" +
 	" \x01(\bR\x0fneedsFirstEntry\x12!\n" +
 	"\freports_lock\x18\v \x01(\bR\vreportsLock\x12\x1a\n" +
-	"\bpriority\x18\f \x01(\x04R\bpriority\"\xc9\x02\n" +
+	"\bpriority\x18\f \x01(\x04R\bpriority\"\xb0\x03\n" +
 	"\fScanResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.primakv.wire.KeyValueR\aentries\x124\n" +
 	"\tremainder\x18\x02 \x01(\v2\x16.primakv.wire.KeyRangeR\tremainder\x12\x16\n" +
@@ -2153,7 +2234,10 @@ const file_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"locked_key\x18\x06 \x01(\fR\tlockedKey\x12.\n" +
 	"\x13has_unresolved_lock\x18\a \x01(\bR\x11hasUnresolvedLock\x12\x1b\n" +
-	"\tis_resent\x18\b \x01(\bR\bisResent\"2\n" +
+	"\tis_resent\x18\b \x01(\bR\bisResent\x12%\n" +
+	"\x0ereservation_id\x18\t \x01(\x04R\rreservationId\x12>\n" +
+	"\x1bhas_unconfirmed_reservation\x18\n" +
+	" \x01(\bR\x19hasUnconfirmedReservation\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x01\n" +
@@ -2223,7 +2307,11 @@ const file_wire_txn_proto_rawDesc = "" +
 	"priorities\"K\n" +
 	"\x1aReleaseReservationsRequest\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xf0\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"m\n" +
+	"\x1aConfirmReservationsRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12%\n" +
+	"\x0ereservation_id\x18\x02 \x01(\x04R\rreservationId\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\xf0\x01\n" +
 	"\x10ListLocksRequest\x12 \n" +
 	"\fmin_start_ts\x18\x01 \x01(\x04R\n" +
 	"minStartTs\x12\x12\n" +
@@ -2265,7 +2353,7 @@ func file_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_txn_proto_goTypes = []any{
 	(TxnState)(0),                      // 0: primakv.wire.TxnState
 	(Operation)(0),                     // 1: primakv.wire.Operation
@@ -2291,9 +2379,10 @@ var file_wire_txn_proto_goTypes = []any{
 	(*InspectLockRequest)(nil),         // 21: primakv.wire.InspectLockRequest
 	(*HeartbeatRequest)(nil),           // 22: primakv.wire.HeartbeatRequest
 	(*ReleaseReservationsRequest)(nil), // 23: primakv.wire.ReleaseReservationsRequest
-	(*ListLocksRequest)(nil),           // 24: primakv.wire.ListLocksRequest
-	(*ListLocksResponse)(nil),          // 25: primakv.wire.ListLocksResponse
-	(*TxnLocks)(nil),                   // 26: primakv.wire.TxnLocks
+	(*ConfirmReservationsRequest)(nil), // 24: primakv.wire.ConfirmReservationsRequest
+	(*ListLocksRequest)(nil),           // 25: primakv.wire.ListLocksRequest
+	(*ListLocksResponse)(nil),          // 26: primakv.wire.ListLocksResponse
+	(*TxnLocks)(nil),                   // 27: primakv.wire.TxnLocks
 }
 var file_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.TxnStatus.state:type_name -> primakv.wire.TxnState
@@ -2313,7 +2402,7 @@ var file_wire_txn_proto_depIdxs = []int32{
 	3,  // 14: primakv.wire.AbortRequest.reason:type_name -> primakv.wire.AbortReason
 	0,  // 15: primakv.wire.FinalizeRequest.state:type_name -> primakv.wire.TxnState
 	9,  // 16: primakv.wire.ListLocksRequest.read_ranges:type_name -> primakv.wire.KeyRange
-	26, // 17: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
+	27, // 17: primakv.wire.ListLocksResponse.transactions:type_name -> primakv.wire.TxnLocks
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -2332,7 +2421,7 @@ func file_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_txn_proto_rawDesc), len(file_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,7 +119,7 @@ func (s *State[A]) CheckSkipped(received *wire.Request) *wire.Error {
 	case *wire.Request_InspectLock:
 		startTS = body.InspectLock.StartTs
 	case *wire.Request_Heartbeat, *wire.Request_ReleaseSpans, *wire.Request_ReleaseReservations, *wire.Request_Fence, *wire.Request_Settlement, *wire.Request_Ping,
-		*wire.Request_InheritPriority:
+		*wire.Request_InheritPriority, *wire.Request_ConfirmReservations:
 	default:
 		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "shard %d is read-only, because a logged command needs a damaged table", s.config.Group)
 	}
