@@ -7,29 +7,37 @@
 **Cause.** Only a cluster's only node stored its durable end outside the segment. A replicated node took the damage for a torn tail. Elections then treat it
 as a possibly stale disk, but `--confirm-current` overrides that, and the operator cannot know.
 
-**Fix.** The log has a file `EXTENT-1`, which earlier releases ignore. It is written only after the segment's sync, so a power loss never leaves it ahead.
+**Fix.** The log has a file `EXTENT-1`, which earlier releases ignore. It holds the durable end, and whether that has shown a loss. It is synced after the segment, so a power loss
+never leaves it ahead, and before the acknowledgement, so it covers every acknowledged record. A cluster's only node syncs [its manifest](bug-truncated-only-log-after-power-loss.md) instead.
 
-| field | written | reveals |
-| --- | --- | --- |
-| the size of the last segment's file | before the acknowledgement, but only if the records have passed the stored size | every truncation |
-| the durable end | once a second, by another goroutine | an erased or reverted end that is older than that |
-| whether either has shown a loss | at the start, and once all replicas of the node are trusted again | the loss after further restarts |
+The node keeps its store, and logs a warning. Each of its replicas counts as stale for `recover` until it has caught up.
 
-The node keeps its store, and logs a warning. Each of its replicas counts as stale for `recover` until it has caught up. Elections are unchanged: they tolerate a stale disk already.
+**The first fix was too weak.** It stored only the file's size before the acknowledgement, and the end once a second. Damage that erased the records of the last second and kept the
+size went unnoticed. The size and the background writer are gone, and their 16 bytes are reserved. A truncation of only the padding no longer counts as a loss.
 
 | rejected | why |
 | --- | --- |
-| [The second sync](bug-truncated-only-log-after-power-loss.md) on every node | It doubles the syncs of every write. |
-| Both syncs at once | The stored end could be ahead, so `recover` would report a possible loss after a plain power loss. |
+| Both syncs at once | A power loss could keep the end and drop the records. That is the disk after the damage, so a plain power loss of all nodes would need `--accept-data-loss`. |
+| The second sync in its own goroutine, beside the next group's first | Measured below: no faster, because it halves the groups and doubles the syncs. |
 | Moving the store aside | It discards what may be the best copy, and disks that ignore syncs would empty all nodes at one power loss. |
 | A longer manifest | The previous release overwrites only its first bytes, which would break the checksum. |
 
-**Cost.** One background sync a second while the node writes. One more sync in the path of a write per recycled segment of 32 MiB, per 256 KiB of a growing one, or per write above 32 KiB that grows it.
-In three runs each on a shared, busy disk, `BenchmarkLoneSync` took 252 to 329 µs before and 273 to 411 µs after, and `BenchmarkThroughput` gave 310 to 348 MB/s and 237 to 333 MB/s.
-A truncation of only the padding, or a damaged `EXTENT-1`, also counts as a possible loss.
+**Cost.** Two syncs per group of commits instead of one. A slow disk therefore reaches each limit on the duration of a log sync at half its former latency.
+These are medians and ranges of three alternating runs on a shared, busy disk. `bench claim` ran for 4 s against 3 nodes with 8 shards, all on 3 CPUs.
 
-**What remains.** Damage that reverts only the records of the last second, and keeps the file's size, leaves the same disk as a power loss before their sync. So does a restored copy of the whole directory.
-Only a second sync per commit would show the former, and not on a disk that drops both.
+| | one sync | two in sequence (chosen) | two in a pipeline |
+| --- | --- | --- | --- |
+| `BenchmarkLoneSync`, µs | 116 (115 to 170) | 253 (214 to 319) | 337 (255 to 371) |
+| 1 worker, p50 in ms | 1.30 (1.22 to 1.49) | 1.85 (1.42 to 4.06) | 1.92 (1.88 to 2.01) |
+| 256 workers, txn/s | 11,789 (10,586 to 12,001) | 11,260 (6,584 to 11,744) | 7,547 (6,956 to 9,779) |
+| 256 workers, p99 in ms | 43 (42 to 46) | 75 (62 to 97) | 73 (49 to 92) |
+
+**What remains.** A disk that drops both synced writes, or a restored copy of the whole directory, leaves no evidence in the directory. Only the restart markers can reveal those.
+A damaged `EXTENT-1` counts as a possible loss.
+
+**A wrong lead: the report of a loss never ends.** After damage to `EXTENT-1` of real nodes, the stored flag was 0 again within a second in clusters of 1, 2, 3 and 5 nodes, and after a `recover`.
+It stays set while a replica of the node is untrusted, as without a quorum, and ends when the peers return.
 
 **Tests.** `TestReplicatedNodeNoticesItsTruncatedLogAfterAReboot` had been an expected failure that asked for the store to be moved aside. It now asks for the report, and for its end after the repair.
-`TestRecoveryCountsNoReplicaWithATruncatedLog` covers the verdict, and `TestOpenReportsATruncatedSegment` the log. `TestOpenReportsAnErasedRecordOfTheLastSecond` is an expected failure.
+`TestRecoveryCountsNoReplicaWithATruncatedLog` covers the verdict. `TestOpenReportsATruncatedSegment` and `TestOpenReportsAnErasedRecordOfTheLastSecond`, which failed before the second fix, cover the log.
+`TestPowerLossDuringAnySyncReportsNoLoss` checks the order of the syncs. `TestLogSyncsTwicePerGroup` replaces `TestExtentIsSyncedOncePerPadding`.

@@ -6,40 +6,36 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/primakv/primakv/internal/durable"
 )
 
-// Damage that removes the last synced records removes their sync markers too, and so looks like a torn tail. The extent
-// reveals it without a second sync per commit. It is never ahead of the synced segment, so a power loss causes no report.
+// Damage that removes the last synced records removes their sync markers too, and so looks like a torn tail. The extent reveals it.
+// Its sync precedes the callbacks of Sync, so it covers every acknowledged record. It must not overlap the sync of the
+// segment: a plain power loss could leave it ahead, which is the same disk as after such damage.
 const (
 	extentFileName = "EXTENT-1" // The suffix is the format version. Earlier releases ignore the file.
-	extentSize     = 4*8 + 4    // Fields, checksum.
-	// extentInterval bounds the time for which extent.durable lags.
-	extentInterval = time.Second
+	// extentReservedSize is the size of two leading fields that are written as 0 and ignored.
+	extentReservedSize = 2 * 8
+	extentSize         = extentReservedSize + 2*8 + 4 // Reserved bytes, fields, checksum.
 )
 
-// extent is a lower bound of the synced log. It stays one while an earlier release appends, since no release shortens
-// a segment. It lies within one disk sector, so overwriting it is atomic.
+// extent is a lower bound of the synced log. It stays one while an earlier release appends.
+// It lies within one disk sector, so overwriting it is atomic.
 type extent struct {
-	segmentStart Position
-	// fileSize is a size that the segment at segmentStart has durably had. It covers each record before its Sync completes.
-	// Segments are padded or recycled, so few syncs raise it.
-	fileSize       int64
-	durable        Position // Reveals the loss of records from a file that has kept its size.
-	hasLostRecords bool     // See Log.HasLostRecords.
+	durable        Position
+	hasLostRecords bool // See Log.HasLostRecords.
 }
 
 func (e extent) encode() []byte {
-	var encoded []byte
+	encoded := make([]byte, extentReservedSize, extentSize)
 	var flags uint64
 	if e.hasLostRecords {
 		flags = 1
 	}
-	for _, field := range []uint64{uint64(e.segmentStart), uint64(e.fileSize), uint64(e.durable), flags} {
+	for _, field := range []uint64{uint64(e.durable), flags} {
 		encoded = binary.LittleEndian.AppendUint64(encoded, field)
 	}
 	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
@@ -52,15 +48,13 @@ func decodeExtent(encoded []byte) extent {
 		return extent{hasLostRecords: true}
 	}
 	return extent{
-		segmentStart:   Position(binary.LittleEndian.Uint64(encoded)),
-		fileSize:       int64(binary.LittleEndian.Uint64(encoded[8:])),
-		durable:        Position(binary.LittleEndian.Uint64(encoded[16:])),
-		hasLostRecords: binary.LittleEndian.Uint64(encoded[24:]) != 0,
+		durable:        Position(binary.LittleEndian.Uint64(encoded[extentReservedSize:])),
+		hasLostRecords: binary.LittleEndian.Uint64(encoded[extentReservedSize+8:]) != 0,
 	}
 }
 
 // recoverExtent must follow recoverTail. It compares the log with the stored extent, and replaces that.
-func (l *FileLog) recoverExtent(last *segment) error {
+func (l *FileLog) recoverExtent() error {
 	fileSystem, path := l.config.FileSystem, l.getPath(extentFileName)
 	var stored extent
 	encoded, err := durable.ReadFile(fileSystem, path)
@@ -75,43 +69,16 @@ func (l *FileLog) recoverExtent(last *segment) error {
 	if l.extentFile, err = fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	isShortened := stored.segmentStart > last.start || stored.segmentStart == last.start && stored.fileSize > last.fileSize
-	l.hasNewLoss.Store(isShortened || stored.durable > l.durable)
+	l.hasNewLoss.Store(stored.durable > l.durable)
 	l.hasLostRecords.Store(stored.hasLostRecords || l.hasNewLoss.Load())
-	l.extent = extent{segmentStart: last.start, fileSize: last.fileSize, durable: l.durable, hasLostRecords: l.hasLostRecords.Load()}
-	last.recordedSize = last.fileSize
+	l.extent = extent{durable: l.durable, hasLostRecords: l.hasLostRecords.Load()}
 	return l.persistExtent()
 }
 
-// recordFileSize must follow each sync of the segment last, through end, and precede its callbacks.
-func (l *FileLog) recordFileSize(last *segment, end Position) {
-	if int64(end-last.start) > last.recordedSize {
-		l.updateExtent(func(e *extent) { e.segmentStart, e.fileSize, e.durable = last.start, last.fileSize, end })
-		last.recordedSize = last.fileSize
-	}
-}
-
-// runExtentWriter keeps the syncs for extent.durable off the writer's path.
-func (l *FileLog) runExtentWriter() {
-	ticker := time.NewTicker(extentInterval)
-	defer ticker.Stop()
-	for isFinal := false; !isFinal; {
-		select {
-		case <-ticker.C:
-		case <-l.writerDone:
-			isFinal = true
-		}
-		end := l.GetDurableEnd()
-		l.updateExtent(func(e *extent) { e.durable, e.hasLostRecords = max(e.durable, end), l.hasLostRecords.Load() })
-	}
-}
-
-// updateExtent applies update to the extent durably.
-func (l *FileLog) updateExtent(update func(*extent)) {
-	l.extentMutex.Lock()
-	defer l.extentMutex.Unlock()
-	previous := l.extent
-	if update(&l.extent); l.extent != previous {
+// updateExtent durably stores end, through which the log must be synced, and the current report of a loss.
+func (l *FileLog) updateExtent(end Position) {
+	if updated := (extent{durable: end, hasLostRecords: l.hasLostRecords.Load()}); updated != l.extent {
+		l.extent = updated
 		l.check(l.persistExtent())
 	}
 }
@@ -133,4 +100,7 @@ func (l *FileLog) HasLostRecords() bool { return l.hasLostRecords.Load() }
 func (l *FileLog) TakeNewLoss() bool { return l.hasNewLoss.Swap(false) }
 
 // ClearLostRecords implements Log.
-func (l *FileLog) ClearLostRecords() { l.hasLostRecords.Store(false) }
+func (l *FileLog) ClearLostRecords() {
+	l.hasLostRecords.Store(false)
+	wake(l.writerWakeup)
+}

@@ -1,19 +1,17 @@
 package wal
 
 import (
-	"errors"
-	"strings"
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/durable"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func truncateContent(content []byte, offset Position) []byte { return content[:offset] }
@@ -23,16 +21,14 @@ func eraseContent(content []byte, offset Position) []byte {
 	return content
 }
 
-// loseLastRecord syncs recordCount records, cuts the power after idleTime, and lets damage remove the last one.
+// loseLastRecord syncs recordCount records, cuts the power, and lets damage remove the last one.
 // It returns the configuration of the damaged log, and the remaining records.
-func loseLastRecord(t *testing.T, recordCount int, idleTime time.Duration, damage func([]byte, Position) []byte) (config Config, records []memoryRecord) {
+func loseLastRecord(t *testing.T, recordCount int, damage func([]byte, Position) []byte) (config Config, records []memoryRecord) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		config = Config{Directory: "log", FileSystem: disk, segmentSize: 2 * paddingSize}
 		log := openLog(t, config)
 		records = appendSyncedRecords(log, recordCount)
-		time.Sleep(idleTime)
-		synctest.Wait()
 		config.FileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, log.Close())
 
@@ -52,7 +48,7 @@ func reportsLostRecords(t *testing.T, config Config) bool {
 
 func TestOpenReportsATruncatedSegment(t *testing.T) {
 	for _, recordCount := range []int{1, 5, 400, 600, 1100} { // In a new, an extended and a later segment.
-		config, records := loseLastRecord(t, recordCount, 0, truncateContent)
+		config, records := loseLastRecord(t, recordCount, truncateContent)
 		require.True(t, reportsLostRecords(t, config), "%d records", recordCount)
 
 		log := openLog(t, config)
@@ -66,26 +62,52 @@ func TestOpenReportsATruncatedSegment(t *testing.T) {
 }
 
 func TestOpenReportsANewLossOnce(t *testing.T) {
-	config, _ := loseLastRecord(t, 5, 0, truncateContent)
+	config, _ := loseLastRecord(t, 5, truncateContent)
 	log := openLog(t, config)
 	require.True(t, log.TakeNewLoss())
 	require.False(t, log.TakeNewLoss())
 	require.NoError(t, log.Close())
 }
 
-func TestOpenReportsAnErasedRecord(t *testing.T) {
-	config, _ := loseLastRecord(t, 5, extentInterval, eraseContent)
-	require.True(t, reportsLostRecords(t, config))
-}
-
 // See journal/bug-truncated-log-of-a-confirmed-survivor.md.
 func TestOpenReportsAnErasedRecordOfTheLastSecond(t *testing.T) {
-	config, _ := loseLastRecord(t, 5, 0, eraseContent)
-	var violation error
-	if !reportsLostRecords(t, config) {
-		violation = errors.New("the log has taken the loss of a synced record for a torn tail")
+	for _, recordCount := range []int{1, 5, 400, 600, 1100} {
+		config, _ := loseLastRecord(t, recordCount, eraseContent)
+		require.True(t, reportsLostRecords(t, config), "%d records", recordCount)
 	}
-	knownbug.Expect(t, violation)
+}
+
+func TestPowerLossDuringAnySyncReportsNoLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	var mutex sync.Mutex
+	var images []vfs.FS
+	random := rand.New(rand.NewPCG(1, 0))
+	log := openLog(t, Config{Directory: "log", segmentSize: testSegmentSize, FileSystem: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			mutex.Lock()
+			defer mutex.Unlock()
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	}))})
+	appendSyncedRecords(log, 50)
+	require.NoError(t, log.Close())
+	for index, image := range images {
+		require.False(t, reportsLostRecords(t, Config{Directory: "log", FileSystem: image}), "sync %d", index)
+	}
+}
+
+func TestIdleLogStoresTheEndOfItsLossReport(t *testing.T) {
+	config, _ := loseLastRecord(t, 5, eraseContent)
+	synctest.Test(t, func(t *testing.T) {
+		log := openLog(t, config)
+		require.True(t, log.HasLostRecords())
+		log.ClearLostRecords()
+		synctest.Wait()
+		config.FileSystem = config.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, log.Close())
+	})
+	require.False(t, reportsLostRecords(t, config))
 }
 
 func TestDamagedExtentReportsALossAndAMissingOneNone(t *testing.T) {
@@ -115,18 +137,22 @@ func TestOutdatedExtentReportsNoLoss(t *testing.T) {
 	}
 }
 
-func TestExtentIsSyncedOncePerPadding(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestLogSyncsTwicePerGroup(t *testing.T) {
+	const groupCount = 100
+	for _, checksTruncation := range []bool{false, true} {
 		var syncCount atomic.Int64
 		log := openLog(t, Config{Directory: "log", FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, extentFileName) {
+			if operation.Kind == errorfs.OpFileSyncData {
 				syncCount.Add(1)
 			}
 			return nil
 		}))})
+		if checksTruncation {
+			log.EnableTruncationCheck()
+		}
 		syncCount.Store(0)
-		appendSyncedRecords(log, 1000)
-		require.LessOrEqual(t, syncCount.Load(), int64(log.End())/paddingSize+1)
+		appendSyncedRecords(log, groupCount)
+		require.EqualValues(t, 2*groupCount, syncCount.Load())
 		require.NoError(t, log.Close())
-	})
+	}
 }

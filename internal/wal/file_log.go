@@ -43,7 +43,7 @@ type Config struct {
 }
 
 // FileLog is a Log on disk. One goroutine writes and syncs whatever was queued during its previous
-// sync, another prepares free segments, and a third updates the extent.
+// sync, and another prepares free segments.
 //
 // Append never blocks, so its callers bound the queue, by limiting the data that awaits a Sync.
 type FileLog struct {
@@ -67,9 +67,8 @@ type FileLog struct {
 	manifest      manifest
 	manifestFile  vfs.File
 
-	extentMutex sync.Mutex // Guards this group.
-	extent      extent
-	extentFile  vfs.File
+	extent     extent // Only the writer uses this group.
+	extentFile vfs.File
 
 	checksTruncation atomic.Bool
 	hasLostRecords   atomic.Bool
@@ -77,7 +76,6 @@ type FileLog struct {
 
 	writerWakeup   chan struct{}
 	recyclerWakeup chan struct{}
-	writerDone     chan struct{}
 	goroutines     sync.WaitGroup
 }
 
@@ -93,13 +91,12 @@ func Open(config Config) (*FileLog, error) {
 	if config.segmentSize == 0 {
 		config.segmentSize = defaultSegmentSize
 	}
-	l := &FileLog{config: config, writerWakeup: make(chan struct{}, 1), recyclerWakeup: make(chan struct{}, 1), writerDone: make(chan struct{})}
+	l := &FileLog{config: config, writerWakeup: make(chan struct{}, 1), recyclerWakeup: make(chan struct{}, 1)}
 	if err := l.recoverFiles(); err != nil {
 		return nil, l.describeError(errors.Join(err, l.closeFiles()))
 	}
 	l.goroutines.Go(l.runWriter)
 	l.goroutines.Go(l.runRecycler)
-	l.goroutines.Go(l.runExtentWriter)
 	return l, nil
 }
 

@@ -68,7 +68,6 @@ func (l *FileLog) persistManifest() error {
 	return nil
 }
 
-// EnableTruncationCheck makes each later sync write its end to the manifest. Open then reports the loss of the
-// last synced records, which otherwise looks like a torn tail, because their sync markers are lost with them.
-// That write needs a second sync, after the segment's: the manifest must never be ahead of the records.
+// EnableTruncationCheck makes each later sync write its end to the manifest instead of the extent. The loss of the
+// last synced records then fails Open with ErrCorrupt.
 func (l *FileLog) EnableTruncationCheck() { l.checksTruncation.Store(true) }

@@ -43,7 +43,7 @@ func (l *FileLog) recoverFiles() error {
 	if err := l.persistManifest(); err != nil {
 		return err
 	}
-	if err := l.recoverExtent(l.segments[len(l.segments)-1]); err != nil {
+	if err := l.recoverExtent(); err != nil {
 		return err
 	}
 	return l.removeSegments(slices.Concat(starts[:first], starts[last+1:]))

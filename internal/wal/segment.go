@@ -26,11 +26,10 @@ var padding [paddingSize]byte
 // segment is a file that holds whole frames, from position start to the start of the next segment.
 // Zeros or stale frames may follow them.
 type segment struct {
-	start        Position
-	path         string
-	fileSize     int64          // Only the writer uses it, or the recycler while it creates a free segment.
-	recordedSize int64          // The extent.fileSize of this segment, or 0. Only the writer uses it.
-	readers      sync.WaitGroup // Calls of Read, which delay recycling.
+	start    Position
+	path     string
+	fileSize int64          // Only the writer uses it, or the recycler while it creates a free segment.
+	readers  sync.WaitGroup // Calls of Read, which delay recycling.
 
 	// The file is open only while it has users, so that a long log needs few descriptors. The writer
 	// uses the last segment.

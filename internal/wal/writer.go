@@ -23,7 +23,6 @@ func (l *FileLog) runWriter() {
 	}
 	l.updateManifest(func(m *manifest) { m.durable = l.durable })
 	close(l.recyclerWakeup)
-	close(l.writerDone)
 }
 
 // takeGroup exchanges the buffers of group, which is committed, for the queued ones.
@@ -48,10 +47,12 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 		l.check(group.segment.sync())
 		if l.checksTruncation.Load() {
 			l.updateManifest(func(m *manifest) { m.durable = end })
+		} else {
+			l.updateExtent(end)
 		}
-		l.recordFileSize(group.segment, end)
 		l.markDurable(end)
 	}
+	l.updateExtent(l.extent.durable) // For ClearLostRecords.
 	if len(group.waiters) > 0 {
 		l.config.Observer.BeginBatch()
 		for _, done := range group.waiters {
