@@ -13,13 +13,23 @@ A new node of staging that replaces that dead member has exactly the same inputs
 | A node that would be new waits for every silent seed. | Ends this case. But `TestNewNodeJoinsBesideADeadJoinPeer` is the documented replacement of a seed, which would then always need an operator. |
 | It waits only for a silent seed that is not removed. | The same cost, and the bug stays if staging has removed that address. |
 | It waits some seconds for a probe of its own cluster. | An earlier version did. It fails whenever that cluster is down for longer. |
-| It remembers its cluster beside the restart marker. | Helps only on the same machine without a reboot, and a new disk usually needs one. |
 
-These were reasoned, not run. `--cluster-id` gives the node the missing input. Making it mandatory for every join would be the complete fix, and would break every documented setup.
+The first was run: it ends the expected failure below, and fails three tests of documented joins. The others were reasoned. `--cluster-id` gives the node the missing input. Making it mandatory for every join would be the complete fix, and would break every documented setup.
 
 **Narrowed** with the third rule, beside the present ones. A node that would be new beside a silent seed joins no earlier than 6 s after its start. If another cluster has probed it, it waits until all seeds answer.
 It remembers that probe, so a later outage of its own cluster changes nothing. The bug now needs that cluster to be down or cut off too.
 
-**Tests.** `TestWipedNodeJoinsNoOtherClusterThatHasAllItsSeeds` failed before. `TestWipedNodeOfAStoppedClusterJoinsNoOtherThatHasAllItsSeeds` is an expected failure.
+**Fixed on the same machine** with a cluster marker: a file in `/var/tmp` with the ID of the node's latest cluster, named after its advertised address and the path of its data directory.
+It outlasts a new disk and a reboot. A node enters another cluster than that only if `--join` names a node of it and every seed answers, or with `--cluster-id`. That also keeps it from
+taking the ID of a dead member of the other cluster whose address it has inherited.
 
-**Cost.** A new node beside a dead seed joins up to 6 s later. If another cluster still has its address as a member, it needs `--cluster-id`, or that seed.
+Using the marker as a default for `--cluster-id` was rejected: recreating a cluster on the same paths would then need a manual step on each machine.
+As it is, `init` ignores the marker, and each start as a member replaces it.
+
+**What remains.** A node on a new machine, in a new container without a volume at `/var/tmp`, or with another data path has no marker, and so the inputs of a new node.
+
+**Tests.** `TestWipedNodeJoinsNoOtherClusterThatHasAllItsSeeds` failed before the third rule. `TestWipedNodeOfAStoppedClusterJoinsNoOtherThatHasAllItsSeeds`
+and `TestWipedNodeTakesNoIDOfAnotherClusterThatHadItsAddress` failed before the marker. `TestClusterIsRecreatedAndExtendedOnTheSameMachines` and `TestClusterMarkerOutlastsAWipeUntilTheNextInit`
+cover recreation. `TestNodeOnANewMachineJoinsNoOtherClusterThatHasAllItsSeeds` is an expected failure.
+
+**Cost.** A new node beside a dead seed joins up to 6 s later. If another cluster still has its address as a member, or is in its marker, it needs `--cluster-id`, or that seed.

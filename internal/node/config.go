@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/primakv/primakv/internal/continuity"
@@ -25,6 +26,12 @@ type Config struct {
 	Join    []string // The nodes to probe until this one is initialized. May include Address.
 	// ClusterID, unless it is empty, is the only cluster that the node talks to.
 	ClusterID string
+	// PreviousClusterID is the latest argument of RecordClusterID at this Address, or empty. It must outlast Log and Engine.
+	PreviousClusterID string
+	// RecordClusterID, unless it is nil, is called outside the loops before the node's replicas open.
+	RecordClusterID func(clusterID string)
+	// LookupHost, unless it is nil, returns the IP addresses of host, or none after a failure. It may block.
+	LookupHost func(host string) []netip.Addr
 
 	Loops       []eventloop.Loop // From 1 to 255.
 	Log         wal.Log

@@ -29,6 +29,8 @@ type cluster struct {
 	config    Config // The settings of new processes.
 	processes map[string]*process
 	client    *router.Router
+	// clusterIDsByAddress holds the cluster marker of each machine. If it is nil, every start is on a new machine.
+	clusterIDsByAddress map[string]string
 	// requestCount counts the requests that nodes have sent.
 	requestCount int
 	// dropsRequest may be nil. It reports whether the request of a node is lost.
@@ -202,6 +204,10 @@ func (c *cluster) startNode(number int, crashed *process) (err error) {
 	config := c.config
 	config.Address, config.Loops, config.Log, config.Engine = getAddress(number), []eventloop.Loop{p, p}, p.log, p.engine
 	config.Sender, config.OnFailure = endpoint{c, p}, func(err error) { p.failure = err }
+	if c.clusterIDsByAddress != nil {
+		config.PreviousClusterID = c.clusterIDsByAddress[config.Address]
+		config.RecordClusterID = func(clusterID string) { c.clusterIDsByAddress[config.Address] = clusterID }
+	}
 	if p.Node, err = Start(config); err == nil {
 		c.processes[config.Address] = p
 	}

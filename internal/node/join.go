@@ -159,9 +159,15 @@ func (n *Node) beginJoin() {
 			return
 		}
 		n.router.SurveyClusters(addresses, func(results []router.SurveyResult) {
-			n.checkCluster(peers, slices.DeleteFunc(results, func(result router.SurveyResult) bool {
+			members := slices.DeleteFunc(results, func(result router.SurveyResult) bool {
 				return placement.CheckMap(result.ClusterMap) != nil || clusterID != "" && result.ClusterMap.ClusterId != clusterID
-			}))
+			})
+			if len(members) == 0 {
+				n.joiner.isJoining = false
+				return
+			}
+			clusterMap := slices.MaxFunc(members, func(a, b router.SurveyResult) int { return cmp.Compare(a.ClusterMap.Version, b.ClusterMap.Version) }).ClusterMap
+			n.resolveJoinAliases(peers, clusterMap, func(resolved []joinPeer) { n.checkCluster(resolved, members, clusterMap) })
 		})
 	})
 }
@@ -188,14 +194,14 @@ func (n *Node) probeJoinPeers(done func([]joinPeer)) {
 }
 
 // checkCluster continues the join if the node belongs to the cluster of members, and has a zone if that needs one.
-func (n *Node) checkCluster(peers []joinPeer, members []router.SurveyResult) {
-	if !n.canJoin() || len(members) == 0 {
+// clusterMap is their latest map.
+func (n *Node) checkCluster(peers []joinPeer, members []router.SurveyResult, clusterMap *wire.ClusterMap) {
+	if !n.canJoin() {
 		n.joiner.isJoining = false
 		return
 	}
-	clusterMap := slices.MaxFunc(members, func(a, b router.SurveyResult) int { return cmp.Compare(a.ClusterMap.Version, b.ClusterMap.Version) }).ClusterMap
 	mayBelongElsewhere := n.config.ClusterID == "" && isNewBesideSilentPeer(peers, clusterMap, n.config.Address)
-	err := checkJoinPeers(peers, clusterMap, n.config.Address)
+	err := cmp.Or(checkJoinPeers(peers, clusterMap, n.config.Address), checkPreviousCluster(peers, n.config.PreviousClusterID, clusterMap.ClusterId))
 	if err == nil && mayBelongElsewhere {
 		err = checkAnnouncedClusters(n.joiner.announcedClusterIDs, clusterMap.ClusterId)
 	}

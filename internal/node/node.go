@@ -159,6 +159,9 @@ func (n *Node) resume() {
 
 // openHost recovers the stored replicas. It may block.
 func (n *Node) openHost(record *wire.NodeIdentity) error {
+	if n.config.RecordClusterID != nil {
+		n.config.RecordClusterID(record.ClusterMap.ClusterId)
+	}
 	var marker, secondMarker recovery.Marker
 	if n.config.OpenMarker != nil {
 		marker = n.config.OpenMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))

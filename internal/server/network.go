@@ -1,10 +1,13 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +27,7 @@ import (
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
+	lookupTimeout     = 2 * time.Second
 	// maxHeaderSize bounds what a connection buffers before any budget sees its request.
 	maxHeaderSize = 16 << 10
 )
@@ -170,4 +174,15 @@ func (n *network) getClusterID() string {
 		return attached.node.ClusterID()
 	}
 	return ""
+}
+
+// lookupHost implements node.Config.LookupHost.
+func lookupHost(host string) []netip.Addr {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host) // A host that does not resolve is no alias.
+	for index, ip := range ips {
+		ips[index] = ip.Unmap()
+	}
+	return ips
 }

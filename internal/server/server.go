@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,7 @@ type Server struct {
 	loops     []*eventloop.Runner
 	node      *node.Node
 
+	clusterMarker        atomic.Pointer[os.File]
 	marker, secondMarker atomic.Pointer[markerFile]
 	persistentMarker     atomic.Pointer[persistentMarker]
 
@@ -144,6 +146,9 @@ func (s *Server) startNode() error {
 		Zone:                s.config.Zone,
 		Join:                s.config.Join,
 		ClusterID:           s.config.ClusterID,
+		PreviousClusterID:   s.readClusterMarker(),
+		RecordClusterID:     s.writeClusterMarker,
+		LookupHost:          lookupHost,
 		Loops:               loops,
 		Log:                 s.store.log,
 		Engine:              s.store.engine,
@@ -238,5 +243,5 @@ func (s *Server) stopNode() error {
 	if isClosed(s.halted) {
 		return err // A failed log or engine cannot be closed.
 	}
-	return errors.Join(err, s.store.close(), s.marker.Swap(nil).close(), s.secondMarker.Swap(nil).close(), s.persistentMarker.Swap(nil).close())
+	return errors.Join(err, s.store.close(), s.closeClusterMarker(), s.marker.Swap(nil).close(), s.secondMarker.Swap(nil).close(), s.persistentMarker.Swap(nil).close())
 }
