@@ -11,8 +11,8 @@ The tester's scenario with a restore after 0.3 s lost the write before, and now 
 
 **Cost.** A virtual machine whose clock stops for over 100 ms, as it may in a live migration, passes on its leaderships and catches up once.
 
-**What remains.** The tester's own scenario restores V after 40 ms, and still loses the write. So does a restore within 2 s that moves the clock to the present, which looks like a pause,
-and one of a process from which C has never heard. A lower tolerance would only move the bound, and would interrupt healthy nodes while NTP slews a clock.
+**What remains.** The tester's own scenario restores V after 40 ms, and still loses the write. So does a restore within 2 s that moves the clock to the present, which looks like a pause.
+That of a process from which C has never heard is [fixed](bug-unheard-process-loses-any-time.md). A lower tolerance would only move the bound, and would interrupt healthy nodes while NTP slews a clock.
 
 ## Proof
 
@@ -40,7 +40,7 @@ Let T be the longest restore that the nodes treat like no restore: 2 s if the cl
 3. A safe protocol therefore holds the write until C has answered or T has passed. A cannot tell a cut link from a crash of C, or from a delay, so it must do so in those cases too.
 
 So one of three must go: safety under this restore, a failover beside a stall of up to T, or writes that do not wait up to T for a failed or slow follower. A smaller T only trades the third for the second.
-Sequence numbers do not change that: C has heard nothing since the snapshot, so it has none to compare. If C has never heard from V's process and the clock continues, T has no bound.
+Sequence numbers do not change that: C has heard nothing since the snapshot, so it has none to compare.
 
 ## The attempt
 

@@ -71,7 +71,7 @@ a single node and `recover` have no peer to ask.
 
 ## Limits
 
-- Lost time shows only to a peer that has heard from that process and has not restarted, or through a fence. Less than 2 s of it showed only if the clock went back, until [the tolerance was lowered](bug-restored-follower-elects-a-lagging-leader.md).
+- Lost time shows only to a peer that has heard from that process, or [of it](bug-unheard-process-loses-any-time.md), and has not restarted, or through a fence. Less than 2 s of it showed only if the clock went back, until [the tolerance was lowered](bug-restored-follower-elects-a-lagging-leader.md).
 - A restored leader that crashes before any peer has answered keeps its new entries until [a comparison of the logs](forked-terms.md) finds them.
 - `recover` takes a lost time or a new generation for a possible loss, but not a pause, which is far more often a stalled process.
 - Clocks that drift by 2 s between two contacts cause one needless catch-up.

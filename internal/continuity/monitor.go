@@ -45,11 +45,11 @@ type Monitor struct {
 	logger    *slog.Logger
 	processID uint32 // Not 0. It tells this process's clock from that of the node's other processes.
 
-	mutex sync.Mutex // Serializes the writers of run and contacts.
+	mutex sync.Mutex // Serializes the writers of run and peers.
 	run   atomic.Pointer[run]
 	// observedAt is the boot time of a recent observation. Invariant: run counts each pause before it.
 	observedAt atomic.Int64
-	contacts   atomic.Pointer[map[uint32]*atomic.Pointer[contact]] // By node ID. Each map is immutable.
+	peers      atomic.Pointer[map[uint32]*peerClock] // By node ID. Each map is immutable.
 }
 
 // run is an immutable description of the time since the last interruption.
@@ -79,6 +79,14 @@ type contact struct {
 	sentAt, receivedAt time.Duration
 }
 
+// peerClock is what a process knows of the clock of another node.
+type peerClock struct {
+	contact atomic.Pointer[contact] // nil until the first message of that node.
+	// reported is nil, or the bound that a third node has sent for another process than that of contact. It precedes
+	// the first contact with that process, whose clock could otherwise have lost any time unnoticed.
+	reported atomic.Pointer[contact]
+}
+
 // getMinPeerTime returns a time that the peer's clock has reached at the boot time now, unless it has gone back or
 // lost more than the tolerance. The delay of a message only lowers the result, so no delay interrupts a process.
 func (c *contact) getMinPeerTime(now time.Duration) time.Duration {
@@ -92,7 +100,7 @@ func NewMonitor(source Source, logger *slog.Logger) *Monitor {
 	m := &Monitor{source: source, logger: logger, processID: uint32(now) | 1}
 	m.run.Store(&run{generation: source.ReadGeneration()})
 	m.observedAt.Store(int64(now))
-	m.contacts.Store(&map[uint32]*atomic.Pointer[contact]{})
+	m.peers.Store(&map[uint32]*peerClock{})
 	return m
 }
 
@@ -139,10 +147,25 @@ func (m *Monitor) Stamp(message *wire.RaftMessage, observed Observation) {
 	if message.Type != wire.RaftMessageType_RAFT_APPEND && message.Type != wire.RaftMessageType_RAFT_APPEND_RESPONSE {
 		message.SenderProcessId, message.SenderTimeMs = m.processID, uint64(observed.Time.Milliseconds())
 	}
-	if slot := (*m.contacts.Load())[keyspace.GetNodeID(message.To)]; slot != nil {
-		last := slot.Load()
+	if last := m.findContact(keyspace.GetNodeID(message.To)); last != nil {
 		message.RecipientProcessId, message.MinRecipientTimeMs = last.processID, uint64(last.getMinPeerTime(observed.bootTime).Milliseconds())
 	}
+}
+
+// AddPeerClock tells the recipient of message which time the clock of the third node nodeID must have reached.
+func (m *Monitor) AddPeerClock(message *wire.RaftMessage, nodeID uint32, observed Observation) {
+	if last := m.findContact(nodeID); last != nil {
+		message.PeerClocks = append(message.PeerClocks,
+			&wire.PeerClock{NodeId: nodeID, ProcessId: last.processID, MinTimeMs: uint64(last.getMinPeerTime(observed.bootTime).Milliseconds())})
+	}
+}
+
+// findContact returns nil if no message of the node nodeID has arrived.
+func (m *Monitor) findContact(nodeID uint32) *contact {
+	if peer := (*m.peers.Load())[nodeID]; peer != nil {
+		return peer.contact.Load()
+	}
+	return nil
 }
 
 // Receive compares the clocks in message with observed, which must follow its receipt. It returns the successor of observed.
@@ -153,6 +176,11 @@ func (m *Monitor) Receive(message *wire.RaftMessage, observed Observation) Obser
 	}
 	if message.SenderProcessId != 0 {
 		m.recordContact(keyspace.GetNodeID(message.From), contact{message.SenderProcessId, time.Duration(message.SenderTimeMs) * time.Millisecond, observed.bootTime})
+	}
+	for _, clock := range message.PeerClocks {
+		if last := m.findContact(clock.NodeId); last == nil || last.processID != clock.ProcessId {
+			recordLatest(&m.getPeer(clock.NodeId).reported, contact{clock.ProcessId, time.Duration(clock.MinTimeMs) * time.Millisecond, observed.bootTime})
+		}
 	}
 	return observed
 }
@@ -178,24 +206,33 @@ func (m *Monitor) RecordRollback() {
 	m.startRun(next, "it has forgotten messages that it sent to a peer, as after the restore of a snapshot")
 }
 
-// recordContact keeps the earlier contact while latest would show lost time, until the peer has learned of that.
 func (m *Monitor) recordContact(nodeID uint32, latest contact) {
-	slot := (*m.contacts.Load())[nodeID]
-	if slot == nil {
-		m.addPeer(nodeID, latest)
-		return
+	peer := m.getPeer(nodeID)
+	if last, reported := peer.contact.Load(), peer.reported.Load(); reported != nil && reported.processID == latest.processID && (last == nil || last.processID != latest.processID) {
+		peer.contact.CompareAndSwap(last, reported)
 	}
+	recordLatest(&peer.contact, latest)
+}
+
+// recordLatest keeps the earlier contact in slot while latest would show lost time, until the peer has learned of that.
+func recordLatest(slot *atomic.Pointer[contact], latest contact) {
 	last := slot.Load()
-	if latest.processID != last.processID || latest.sentAt >= last.getMinPeerTime(latest.receivedAt)+observationResolution {
+	if last == nil || latest.processID != last.processID || latest.sentAt >= last.getMinPeerTime(latest.receivedAt)+observationResolution {
 		slot.CompareAndSwap(last, new(latest))
 	}
 }
 
-func (m *Monitor) addPeer(nodeID uint32, first contact) {
+// getPeer adds the node nodeID if it is unknown.
+func (m *Monitor) getPeer(nodeID uint32) *peerClock {
+	if peer := (*m.peers.Load())[nodeID]; peer != nil {
+		return peer
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	contacts := maps.Clone(*m.contacts.Load())
-	contacts[nodeID] = new(atomic.Pointer[contact])
-	contacts[nodeID].Store(&first)
-	m.contacts.Store(&contacts)
+	peers := maps.Clone(*m.peers.Load())
+	if peers[nodeID] == nil {
+		peers[nodeID] = &peerClock{}
+		m.peers.Store(&peers)
+	}
+	return peers[nodeID]
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/primakv/primakv/internal/continuity"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -35,6 +36,18 @@ func (w *worker) setObservation(observed continuity.Observation) {
 			r.recovery.SuspectRestore()
 		}
 		r.abandonLedTerm()
+	}
+}
+
+// addPeerClocks lets the recipient of message detect the lost time of a member that it has never heard. A rejoin needs a probe
+// and a response, so two members learn of each other before both are trusted. Heartbeats inform those that have missed the probe.
+func (r *replica) addPeerClocks(message *wire.RaftMessage) {
+	for _, ids := range [][]uint64{r.applied.Voters, r.applied.OutgoingVoters, r.applied.Learners} {
+		for _, id := range ids {
+			if id != r.id && keyspace.GetNodeID(id) != keyspace.GetNodeID(message.To) {
+				r.worker.config.Continuity.AddPeerClock(message, keyspace.GetNodeID(id), r.worker.observed)
+			}
+		}
 	}
 }
 

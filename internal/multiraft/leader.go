@@ -57,6 +57,8 @@ type peer struct {
 	hasApplyBacklog bool
 	isShortOfMemory bool
 	isShuttingDown  bool
+	// hasPeerClocks means that a heartbeat since the last tick has had them. Those of read rounds are far more frequent.
+	hasPeerClocks bool
 	// wasRecentlyDemoted excludes a demotion for a graceful stop.
 	wasRecentlyDemoted bool
 	// The first entry, and the leadership's readyCount, of the latest append that had entries.
@@ -174,6 +176,7 @@ func (r *replica) tickLeader() {
 		r.tickTransfer()
 	}
 	for _, p := range l.peers {
+		p.hasPeerClocks = false
 		p.ticksSinceResponse++
 		p.stableTicks++
 		matchIndex := r.getProgress(p.id).Match
@@ -208,6 +211,10 @@ func (r *replica) sendToFollower(message *wire.RaftMessage) {
 		}
 		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && !r.isNewLearner(p.id) {
 			message.RecipientLag = r.getLag(p)
+		}
+		if p != nil && message.Type == wire.RaftMessageType_RAFT_HEARTBEAT && !p.hasPeerClocks {
+			p.hasPeerClocks = true
+			r.addPeerClocks(message)
 		}
 	}
 	if message.Type != wire.RaftMessageType_RAFT_APPEND || r.addChecksums(message) {

@@ -229,6 +229,9 @@ func (r *replica) send(message *wire.RaftMessage) {
 	message.Group, message.From = r.group, r.id
 	r.recovery.Stamp(message)
 	r.addWitness(message)
+	if message.Type == wire.RaftMessageType_RAFT_PROBE || message.Type == wire.RaftMessageType_RAFT_REJOIN_RESPONSE {
+		r.addPeerClocks(message)
+	}
 	message.HasApplyBacklog = r.wouldLeadSlowly()
 	message.IsShortOfMemory = r.shouldReportMemoryShortage()
 	message.RepairIndex, message.IsShuttingDown = r.getRepairIndex(), r.worker.isShuttingDown

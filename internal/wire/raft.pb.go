@@ -395,6 +395,8 @@ type RaftMessage struct {
 	// If not 0: a process of the recipient's node, and a time that its clock has reached unless it was interrupted.
 	RecipientProcessId uint32 `protobuf:"fixed32,65,opt,name=recipient_process_id,json=recipientProcessId,proto3" json:"recipient_process_id,omitempty"`
 	MinRecipientTimeMs uint64 `protobuf:"varint,66,opt,name=min_recipient_time_ms,json=minRecipientTimeMs,proto3" json:"min_recipient_time_ms,omitempty"`
+	// In a probe, a rejoin response and some heartbeats: the clocks of the group's other members.
+	PeerClocks []*PeerClock `protobuf:"bytes,97,rep,name=peer_clocks,json=peerClocks,proto3" json:"peer_clocks,omitempty"`
 	// In an append: the entries through index. In a vote or pre-vote response: the sender's last entries within the
 	// candidate's log. In an append or heartbeat response: the sender's last entries, if they are of term.
 	Checksums *EntryChecksums `protobuf:"bytes,72,opt,name=checksums,proto3" json:"checksums,omitempty"`
@@ -709,6 +711,13 @@ func (x *RaftMessage) GetMinRecipientTimeMs() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetPeerClocks() []*PeerClock {
+	if x != nil {
+		return x.PeerClocks
+	}
+	return nil
+}
+
 func (x *RaftMessage) GetChecksums() *EntryChecksums {
 	if x != nil {
 		return x.Checksums
@@ -730,6 +739,67 @@ func (x *RaftMessage) GetAcknowledgedIndex() uint64 {
 	return 0
 }
 
+// PeerClock is a process of a node, and a time that its clock has reached unless it was interrupted.
+type PeerClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ProcessId     uint32                 `protobuf:"fixed32,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	MinTimeMs     uint64                 `protobuf:"varint,3,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerClock) Reset() {
+	*x = PeerClock{}
+	mi := &file_wire_raft_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerClock) ProtoMessage() {}
+
+func (x *PeerClock) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_raft_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerClock.ProtoReflect.Descriptor instead.
+func (*PeerClock) Descriptor() ([]byte, []int) {
+	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerClock) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PeerClock) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *PeerClock) GetMinTimeMs() uint64 {
+	if x != nil {
+		return x.MinTimeMs
+	}
+	return 0
+}
+
 // ReadRound is a round of heartbeats that confirms a leader.
 type ReadRound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +815,7 @@ type ReadRound struct {
 
 func (x *ReadRound) Reset() {
 	*x = ReadRound{}
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +827,7 @@ func (x *ReadRound) String() string {
 func (*ReadRound) ProtoMessage() {}
 
 func (x *ReadRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[1]
+	mi := &file_wire_raft_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +840,7 @@ func (x *ReadRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
 func (*ReadRound) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{1}
+	return file_wire_raft_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadRound) GetNumber() uint64 {
@@ -807,7 +877,7 @@ type EntryChecksums struct {
 
 func (x *EntryChecksums) Reset() {
 	*x = EntryChecksums{}
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +889,7 @@ func (x *EntryChecksums) String() string {
 func (*EntryChecksums) ProtoMessage() {}
 
 func (x *EntryChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[2]
+	mi := &file_wire_raft_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +902,7 @@ func (x *EntryChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryChecksums.ProtoReflect.Descriptor instead.
 func (*EntryChecksums) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{2}
+	return file_wire_raft_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EntryChecksums) GetTerm() uint64 {
@@ -869,7 +939,7 @@ type NodeFence struct {
 
 func (x *NodeFence) Reset() {
 	*x = NodeFence{}
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +951,7 @@ func (x *NodeFence) String() string {
 func (*NodeFence) ProtoMessage() {}
 
 func (x *NodeFence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[3]
+	mi := &file_wire_raft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +964,7 @@ func (x *NodeFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeFence.ProtoReflect.Descriptor instead.
 func (*NodeFence) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{3}
+	return file_wire_raft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeFence) GetNodeId() uint32 {
@@ -930,7 +1000,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1012,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[4]
+	mi := &file_wire_raft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1025,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{4}
+	return file_wire_raft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -1003,7 +1073,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1085,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[5]
+	mi := &file_wire_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1098,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{5}
+	return file_wire_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -1103,7 +1173,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1185,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[6]
+	mi := &file_wire_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1198,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{6}
+	return file_wire_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -1183,7 +1253,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1265,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[7]
+	mi := &file_wire_raft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1278,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{7}
+	return file_wire_raft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordRequest) GetPageId() uint64 {
@@ -1261,7 +1331,7 @@ type RecordResponse struct {
 
 func (x *RecordResponse) Reset() {
 	*x = RecordResponse{}
-	mi := &file_wire_raft_proto_msgTypes[8]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1343,7 @@ func (x *RecordResponse) String() string {
 func (*RecordResponse) ProtoMessage() {}
 
 func (x *RecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[8]
+	mi := &file_wire_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1356,7 @@ func (x *RecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordResponse.ProtoReflect.Descriptor instead.
 func (*RecordResponse) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{8}
+	return file_wire_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordResponse) GetPageId() uint64 {
@@ -1338,7 +1408,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_wire_raft_proto_msgTypes[9]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1420,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[9]
+	mi := &file_wire_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1433,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{9}
+	return file_wire_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordPage) GetState() *ReplicaState {
@@ -1398,7 +1468,7 @@ type ChangeStep struct {
 
 func (x *ChangeStep) Reset() {
 	*x = ChangeStep{}
-	mi := &file_wire_raft_proto_msgTypes[10]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1480,7 @@ func (x *ChangeStep) String() string {
 func (*ChangeStep) ProtoMessage() {}
 
 func (x *ChangeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[10]
+	mi := &file_wire_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1493,7 @@ func (x *ChangeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStep.ProtoReflect.Descriptor instead.
 func (*ChangeStep) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{10}
+	return file_wire_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeStep) GetStart() []byte {
@@ -1476,7 +1546,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_wire_raft_proto_msgTypes[11]
+	mi := &file_wire_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1558,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[11]
+	mi := &file_wire_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1571,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{11}
+	return file_wire_raft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaState) GetFormatVersion() uint32 {
@@ -1654,7 +1724,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_raft_proto_msgTypes[12]
+	mi := &file_wire_raft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1736,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[12]
+	mi := &file_wire_raft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1749,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{12}
+	return file_wire_raft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogRecord) GetFormatVersion() uint32 {
@@ -1804,7 +1874,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_raft_proto_msgTypes[13]
+	mi := &file_wire_raft_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1886,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_raft_proto_msgTypes[13]
+	mi := &file_wire_raft_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1899,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_raft_proto_rawDescGZIP(), []int{13}
+	return file_wire_raft_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1983,7 +2053,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xce\r\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x88\x0e\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -2032,11 +2102,18 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x11sender_process_id\x18? \x01(\aR\x0fsenderProcessId\x12$\n" +
 	"\x0esender_time_ms\x18@ \x01(\x04R\fsenderTimeMs\x120\n" +
 	"\x14recipient_process_id\x18A \x01(\aR\x12recipientProcessId\x121\n" +
-	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMs\x12:\n" +
+	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMs\x128\n" +
+	"\vpeer_clocks\x18a \x03(\v2\x17.primakv.wire.PeerClockR\n" +
+	"peerClocks\x12:\n" +
 	"\tchecksums\x18H \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksums\x126\n" +
 	"\n" +
 	"read_round\x18P \x01(\v2\x17.primakv.wire.ReadRoundR\treadRound\x12-\n" +
-	"\x12acknowledged_index\x18Q \x01(\x04R\x11acknowledgedIndexJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"X\n" +
+	"\x12acknowledged_index\x18Q \x01(\x04R\x11acknowledgedIndexJ\x04\b2\x103J\x04\b3\x104J\x04\b4\x105J\x04\b\x1b\x10\x1cJ\x04\b5\x106J\x04\b<\x10?\"c\n" +
+	"\tPeerClock\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\aR\tprocessId\x12\x1e\n" +
+	"\vmin_time_ms\x18\x03 \x01(\x04R\tminTimeMs\"X\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
@@ -2216,7 +2293,7 @@ func file_wire_raft_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_raft_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_raft_proto_goTypes = []any{
 	(FollowerLag)(0),       // 0: primakv.wire.FollowerLag
 	(RaftMessageType)(0),   // 1: primakv.wire.RaftMessageType
@@ -2224,48 +2301,50 @@ var file_wire_raft_proto_goTypes = []any{
 	(SnapshotResult)(0),    // 3: primakv.wire.SnapshotResult
 	(ReplicaRole)(0),       // 4: primakv.wire.ReplicaRole
 	(*RaftMessage)(nil),    // 5: primakv.wire.RaftMessage
-	(*ReadRound)(nil),      // 6: primakv.wire.ReadRound
-	(*EntryChecksums)(nil), // 7: primakv.wire.EntryChecksums
-	(*NodeFence)(nil),      // 8: primakv.wire.NodeFence
-	(*RaftEntry)(nil),      // 9: primakv.wire.RaftEntry
-	(*SnapshotChunk)(nil),  // 10: primakv.wire.SnapshotChunk
-	(*SnapshotAck)(nil),    // 11: primakv.wire.SnapshotAck
-	(*RecordRequest)(nil),  // 12: primakv.wire.RecordRequest
-	(*RecordResponse)(nil), // 13: primakv.wire.RecordResponse
-	(*RecordPage)(nil),     // 14: primakv.wire.RecordPage
-	(*ChangeStep)(nil),     // 15: primakv.wire.ChangeStep
-	(*ReplicaState)(nil),   // 16: primakv.wire.ReplicaState
-	(*LogRecord)(nil),      // 17: primakv.wire.LogRecord
-	(*ReplicaStatus)(nil),  // 18: primakv.wire.ReplicaStatus
-	(*HealthProbe)(nil),    // 19: primakv.wire.HealthProbe
+	(*PeerClock)(nil),      // 6: primakv.wire.PeerClock
+	(*ReadRound)(nil),      // 7: primakv.wire.ReadRound
+	(*EntryChecksums)(nil), // 8: primakv.wire.EntryChecksums
+	(*NodeFence)(nil),      // 9: primakv.wire.NodeFence
+	(*RaftEntry)(nil),      // 10: primakv.wire.RaftEntry
+	(*SnapshotChunk)(nil),  // 11: primakv.wire.SnapshotChunk
+	(*SnapshotAck)(nil),    // 12: primakv.wire.SnapshotAck
+	(*RecordRequest)(nil),  // 13: primakv.wire.RecordRequest
+	(*RecordResponse)(nil), // 14: primakv.wire.RecordResponse
+	(*RecordPage)(nil),     // 15: primakv.wire.RecordPage
+	(*ChangeStep)(nil),     // 16: primakv.wire.ChangeStep
+	(*ReplicaState)(nil),   // 17: primakv.wire.ReplicaState
+	(*LogRecord)(nil),      // 18: primakv.wire.LogRecord
+	(*ReplicaStatus)(nil),  // 19: primakv.wire.ReplicaStatus
+	(*HealthProbe)(nil),    // 20: primakv.wire.HealthProbe
 }
 var file_wire_raft_proto_depIdxs = []int32{
 	1,  // 0: primakv.wire.RaftMessage.type:type_name -> primakv.wire.RaftMessageType
-	9,  // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
+	10, // 1: primakv.wire.RaftMessage.entries:type_name -> primakv.wire.RaftEntry
 	2,  // 2: primakv.wire.RaftMessage.trust:type_name -> primakv.wire.ReplicaTrust
-	8,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
-	10, // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
-	11, // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
-	19, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
+	9,  // 3: primakv.wire.RaftMessage.node_fences:type_name -> primakv.wire.NodeFence
+	11, // 4: primakv.wire.RaftMessage.chunk:type_name -> primakv.wire.SnapshotChunk
+	12, // 5: primakv.wire.RaftMessage.ack:type_name -> primakv.wire.SnapshotAck
+	20, // 6: primakv.wire.RaftMessage.probe:type_name -> primakv.wire.HealthProbe
 	0,  // 7: primakv.wire.RaftMessage.recipient_lag:type_name -> primakv.wire.FollowerLag
-	12, // 8: primakv.wire.RaftMessage.record_request:type_name -> primakv.wire.RecordRequest
-	13, // 9: primakv.wire.RaftMessage.record_response:type_name -> primakv.wire.RecordResponse
-	7,  // 10: primakv.wire.RaftMessage.checksums:type_name -> primakv.wire.EntryChecksums
-	6,  // 11: primakv.wire.RaftMessage.read_round:type_name -> primakv.wire.ReadRound
-	16, // 12: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
-	3,  // 13: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
-	16, // 14: primakv.wire.RecordPage.state:type_name -> primakv.wire.ReplicaState
-	8,  // 15: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
-	15, // 16: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
-	7,  // 17: primakv.wire.ReplicaState.checksums:type_name -> primakv.wire.EntryChecksums
-	9,  // 18: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	8,  // 19: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
-	4,  // 20: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 8: primakv.wire.RaftMessage.record_request:type_name -> primakv.wire.RecordRequest
+	14, // 9: primakv.wire.RaftMessage.record_response:type_name -> primakv.wire.RecordResponse
+	6,  // 10: primakv.wire.RaftMessage.peer_clocks:type_name -> primakv.wire.PeerClock
+	8,  // 11: primakv.wire.RaftMessage.checksums:type_name -> primakv.wire.EntryChecksums
+	7,  // 12: primakv.wire.RaftMessage.read_round:type_name -> primakv.wire.ReadRound
+	17, // 13: primakv.wire.SnapshotChunk.state:type_name -> primakv.wire.ReplicaState
+	3,  // 14: primakv.wire.SnapshotAck.result:type_name -> primakv.wire.SnapshotResult
+	17, // 15: primakv.wire.RecordPage.state:type_name -> primakv.wire.ReplicaState
+	9,  // 16: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
+	16, // 17: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
+	8,  // 18: primakv.wire.ReplicaState.checksums:type_name -> primakv.wire.EntryChecksums
+	10, // 19: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	9,  // 20: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
+	4,  // 21: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }
@@ -2280,7 +2359,7 @@ func file_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_raft_proto_rawDesc), len(file_wire_raft_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
