@@ -2,7 +2,6 @@ package jobqueue_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -36,18 +35,55 @@ func TestCountsOfANewQueueIncludeANewPartitionOfAKnownFirstVersionProducer(t *te
 	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 3}, counts)
 }
 
-// See journal/bug-counts-omit-a-first-version-partition.md.
 func TestCountsIncludeTheFirstLegacyWriteToANewQueue(t *testing.T) {
 	f := startQueue(t)
 	f.enqueue(jobqueue.Job{})
 	require.NoError(t, f.queue.Migrate(t.Context(), f.client))
 	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1}, f.readCounts())
 	f.enqueueLegacyJob(jobqueue.ID{15: 200})
-	counts, violation := f.getCounts()
-	if violation == nil && counts[jobqueue.Ready] != 2 {
-		violation = fmt.Errorf("GetCounts reports %d of 2 ready jobs", counts[jobqueue.Ready])
+	counts, err := f.getCounts()
+	require.NoError(t, err)
+	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 2}, counts)
+}
+
+func TestMigratedQueueIsCountedBesideLockedCountersOfOtherTenants(t *testing.T) {
+	f := startQueue(t)
+	f.enqueueAsFirstVersion()
+	require.NoError(t, f.queue.Migrate(t.Context(), f.client))
+	for _, partition := range []byte{15, 200} { // Their counters are between the locked ones.
+		f.enqueueLegacyJob(jobqueue.ID{15: partition})
 	}
-	knownbug.ExpectRace(t, violation) // A background migration that is still running can find the partition.
+	for _, suffix := range []string{"{c0:a}r", "{c2:a}r", "{c9:z}x"} {
+		f.lockKey(suffix)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), wakeupTimeout)
+	defer cancel()
+	for _, run := range []func(context.Context, func(*primakv.Txn) error, ...primakv.TxnOption) error{f.client.View, f.client.Update} {
+		var counts jobqueue.Counts
+		require.NoError(t, run(ctx, func(txn *primakv.Txn) (err error) {
+			counts, err = f.queue.GetCounts(ctx, txn, tenant)
+			return err
+		}))
+		require.Equal(t, jobqueue.Counts{jobqueue.Ready: 4}, counts)
+	}
+}
+
+func TestCountsWaitForAPreparedFirstWriteOfTheirTenantToANewPartition(t *testing.T) {
+	f := startQueue(t)
+	f.enqueue(jobqueue.Job{})
+	require.NoError(t, f.queue.Migrate(t.Context(), f.client))
+	holder := f.lockKey("{c200:" + tenant + "}r")
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, f.client.View(ctx, func(txn *primakv.Txn) error {
+		_, err := f.queue.GetCounts(ctx, txn, tenant)
+		return err
+	}), context.DeadlineExceeded)
+
+	require.NoError(t, holder.Commit(t.Context()))
+	counts, err := f.getCounts()
+	require.NoError(t, err)
+	require.Equal(t, jobqueue.Counts{jobqueue.Ready: 1 + 8}, counts)
 }
 
 func TestCountsOfANewQueueNeedNoCounterOfAnotherTenant(t *testing.T) {

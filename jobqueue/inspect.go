@@ -26,7 +26,7 @@ func (q *Queue) GetJob(ctx context.Context, txn *primakv.Txn, id ID) (Job, error
 
 // GetCounts returns the exact number of jobs of tenant in each state in the snapshot of txn. If an earlier version wrote
 // the queue, it runs Migrate in the background, and returns primakv.ErrUnavailable, which View and Update retry, for
-// a snapshot in which that has not finished. On a queue that the first version has written, it always needs all shards.
+// a snapshot in which that has not finished. It needs all shards, since a producer of the first version may have written to any.
 func (q *Queue) GetCounts(ctx context.Context, txn *primakv.Txn, tenant string) (Counts, error) {
 	if err := q.checkTenant(tenant); err != nil {
 		return Counts{}, err
@@ -66,8 +66,8 @@ func (q *Queue) GetStoredCounts(ctx context.Context, txn *primakv.Txn, tenant st
 	return q.GetCounts(ctx, txn, tenant)
 }
 
-// readMigratedPartitionCount returns the stored count of tenant if the snapshot of txn itself proves that no migration
-// is pending: by the marker, or else by a scan of all shards. Cached state would be wrong after a restore.
+// readMigratedPartitionCount returns a count that covers all counters of tenant, if the snapshot of txn itself proves that no migration
+// is pending: by the marker, or else by the absence of legacy counters. Cached state would be wrong after a restore.
 func (q *Queue) readMigratedPartitionCount(ctx context.Context, txn *primakv.Txn, tenant string) (int, error) {
 	client := getClient(txn)
 	cluster := q.getCluster(client)
@@ -83,7 +83,7 @@ func (q *Queue) readMigratedPartitionCount(ctx context.Context, txn *primakv.Txn
 	keys := [][]byte{q.keys.PartitionCount(tenant)}
 	// In an earlier snapshot, a read of the marker would only make txn conflict with the migration.
 	if migratedTS := cluster.migratedTS.Load(); migratedTS != 0 && getClientTxn(txn).ReadsAfter(migratedTS) {
-		keys = append(keys, q.keys.Marker(), q.keys.LegacyFlag())
+		keys = append(keys, q.keys.Marker())
 	}
 	values, err := txn.BatchGet(ctx, keys)
 	if err != nil {
@@ -92,15 +92,15 @@ func (q *Queue) readMigratedPartitionCount(ctx context.Context, txn *primakv.Txn
 	partitionCount := max(layout.DecodePartitionCount(values[0]), q.countKnownPartitions(client, tenant)) // txn may have enqueued under a later count.
 	if len(keys) > 1 {
 		switch stepCount, err := q.countFinishedSteps(values[1]); {
-		case err != nil || stepCount == migrationStepCount && values[2] == nil:
-			return partitionCount, err
+		case err != nil:
+			return 0, err
 		case stepCount == migrationStepCount:
-			// A producer of the first release may still run. It stores no count for a partition that it starts to use.
-			err := q.scanCounters(ctx, txn, true, func(counter layout.Counter, _ int64) bool {
-				if counter.Tenant == tenant {
+			// A producer of the first release may start at any time, and stores no count for its partitions. A locked
+			// counter of tenant raises the count too, so that the read of the counters waits for its outcome.
+			err := getClientTxn(txn).VisitPossibleKeys(ctx, q.keys.CounterPrefix(true), func(key []byte) {
+				if counter, ok := q.keys.DecodeCounter(key, true); ok && counter.Tenant == tenant {
 					partitionCount = max(partitionCount, min(counter.Partition+1, MaxPartitionCount))
 				}
-				return true
 			})
 			return partitionCount, err
 		}

@@ -128,7 +128,6 @@ func (q *Queue) hasCounter(ctx context.Context, txn Txn, isLegacy bool) (isFound
 	return isFound, err
 }
 
-// discoverLegacyCounters lists the legacy counters, and stores the legacy flag if there is one.
 func (q *Queue) discoverLegacyCounters(ctx context.Context, client *primakv.Client) (counters []layout.Counter, err error) {
 	err = client.View(ctx, func(txn *primakv.Txn) error {
 		counters = nil
@@ -137,15 +136,7 @@ func (q *Queue) discoverLegacyCounters(ctx context.Context, client *primakv.Clie
 			return true
 		})
 	})
-	if err != nil || len(counters) == 0 {
-		return nil, err
-	}
-	return counters, client.Update(ctx, func(txn *primakv.Txn) error {
-		if values, err := txn.BatchGet(ctx, [][]byte{q.keys.LegacyFlag()}); err != nil || values[0] != nil {
-			return err
-		}
-		return txn.Put(q.keys.LegacyFlag(), layout.EncodeInteger(1))
-	})
+	return counters, err
 }
 
 func processConcurrently[T any](ctx context.Context, items []T, process func(context.Context, T) error) error {

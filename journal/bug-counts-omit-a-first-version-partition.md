@@ -4,17 +4,21 @@
 
 **How it showed.** After the migration, such a producer enqueued into a partition above the stored count. `GetCounts` gave 2 of 3 until the maintenance found it.
 
-**Cause.** The producer stores no count, and a search in `GetCounts` would make every count depend on all shards.
+**Cause.** The producer stores no count, and `GetCounts` read only the partitions below the stored one.
 
-**Fix.** The migration and the maintenance store a flag when they find a legacy counter. `GetCounts` reads it with the marker, and then scans the legacy counters in its own snapshot.
+**Incomplete first fix.** The migration and the maintenance stored a flag when they found a legacy counter, and `GetCounts` scanned those counters if it was set. The first such write to a queue preceded its flag.
 
-**Not chosen.** That scan for every queue. Those that the first version has never written would lose all their counts in the outage of any shard.
+**Fix.** `GetCounts` always lists the legacy counters in its own snapshot, and the flag is gone. The scan does not wait for a lock: it reports the key and continues on both sides of it.
+A locked counter of the tenant adds its partition, whose read then waits. One of another tenant is ignored. A read-only transaction that has found no legacy counter does not scan again for its next tenant.
 
-**Limit.** A queue has no flag if c4ec086 has migrated it or it is newer. If a first-version producer then writes to it, a new partition is omitted until the next maintenance of partition 0, which stores the flag.
+**Why an exact count needs all shards.** That producer writes a record, an entry and a counter, reads no other key, and cannot be refused. Among 10,000 partitions and all IDs, some put all three on any given shard.
+So if a shard is unavailable, the others look the same with and without such a job, whatever was stored beforehand. Any count could be wrong, and an error is the only right answer.
 
-**Tests.** `TestCountsIncludeANewPartitionOfTheFirstVersion` and `TestCountsOfANewQueueIncludeANewPartitionOfAKnownFirstVersionProducer` failed before.
-`TestCountsIncludeTheFirstLegacyWriteToANewQueue` is an expected failure for the limit.
+**Tests.** `TestCountsIncludeANewPartitionOfTheFirstVersion` and `TestCountsOfANewQueueIncludeANewPartitionOfAKnownFirstVersionProducer` failed before the first fix. `TestCountsIncludeTheFirstLegacyWriteToANewQueue`,
+`TestCountsWaitForAPreparedFirstWriteOfTheirTenantToANewPartition` and `TestMigratedQueueIsCountedBesideLockedCountersOfOtherTenants` failed before the second.
 
-**Cost.** On a queue with the flag, `GetCounts` sends a scan to each shard, and waits for all shards and for the locks of first-version writers of any tenant. Nothing removes the flag.
-An unavailable shard may hold the counter of a new partition, so an exact count cannot do without it. The migrated case of `TestDuplicateOfTheFirstVersionIsCountedOnceInAnOutage` required a count there,
-and failed. It is now the expected failure `TestMigratedQueueOfTheFirstVersionIsCountedInAnOutage`, in which a wrong count still fails the test.
+**Cost.** `GetCounts` of every queue, also one that the first version has never written, fails in the outage of any shard. It takes one more round trip and a request to each shard, and twice that for each locked legacy counter.
+In a serializable transaction that writes, the commit validates that range on all shards. `TestMigratedQueueOfTheFirstVersionIsCountedInAnOutage` and `TestCountsNeedOnlyTheShardsOfTheirCounters` required a count in an outage.
+They are now expected failures, in which a wrong count still fails the test. Ending the support for running first-version producers would remove the whole cost.
+
+**Not changed.** Claims find such a partition only after the maintenance of partition 0, as the manual says.

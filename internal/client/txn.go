@@ -33,6 +33,8 @@ type Txn struct {
 	lockCheckedKeys []iter.Seq[[]byte]
 	// isCancelledInOutage is set by CancelCommitInOutage. Guarded by mutex.
 	isCancelledInOutage bool
+	// emptyPrefixes is a set of strings. See VisitPossibleKeys.
+	emptyPrefixes sync.Map
 }
 
 // Begin implements primakv.Client.Begin.

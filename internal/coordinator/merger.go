@@ -27,6 +27,8 @@ type shardMerger struct {
 	drained    []*shardCursor // These need another page before the merge can continue.
 	isQueued   bool           // See wire.ScanResponse.
 	shardCount int            // Of the range.
+	// reportsLocks is set by Scan.ReportLocks.
+	reportsLocks bool
 
 	prefetchSum byte // Keeps the compiler from removing the loads of prefetchKeys.
 }

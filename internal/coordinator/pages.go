@@ -71,7 +71,8 @@ func (r *pageReader) fetchPage(p *page) {
 	body := &wire.ScanRequest{
 		Ts: r.round.ts, SinceTs: r.round.sinceTS, Range: p.cursor.remainder, Limit: uint32(p.limit),
 		Reverse: options.Reverse, KeysOnly: options.KeysOnly, SkipLocked: options.SkipLocked, Priority: t.queue.priority,
-		MaxSize: r.merger.getMaxPageSize(), NeedsFirstEntry: p.isNeeded, ReportsLock: t.load.readMemory != nil && !t.load.readMemory.MayWaitForLock(),
+		MaxSize: r.merger.getMaxPageSize(), NeedsFirstEntry: p.isNeeded,
+		ReportsLock: r.merger.reportsLocks || t.load.readMemory != nil && !t.load.readMemory.MayWaitForLock(),
 	}
 	request := &wire.Request{Group: p.cursor.shard, Body: &wire.Request_Scan{Scan: body}}
 	if options.SkipLocked { // It is never cancelled, since the response is needed to release the reservations.

@@ -22,7 +22,7 @@ type ReadMemory interface {
 	MayWaitForLock() bool
 }
 
-// ScanBlockedError means that a page of a scan needs the outcome of the lock on Key. See ReadMemory.MayWaitForLock.
+// ScanBlockedError means that a page of a scan needs the outcome of the lock on Key. See ReadMemory.MayWaitForLock and Scan.ReportLocks.
 type ScanBlockedError struct{ Key []byte }
 
 func (e *ScanBlockedError) Error() string {
@@ -64,11 +64,11 @@ func (m *shardMerger) getMaxPageSize() uint32 {
 
 // retainPage reserves the memory of page, and returns a copy that is detached from its frame.
 func (t *Txn) retainPage(page *wire.ScanResponse) (*wire.ScanResponse, error) {
-	if t.load.readMemory == nil {
-		return page, nil
-	}
 	if key := page.GetLockedKey(); len(key) > 0 {
 		return page, &ScanBlockedError{Key: bytes.Clone(key)}
+	}
+	if t.load.readMemory == nil {
+		return page, nil
 	}
 	if err := t.load.readMemory.Reserve(page.SizeVT() + entryOverhead*len(page.GetEntries())); err != nil {
 		return page, err

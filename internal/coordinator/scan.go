@@ -84,6 +84,9 @@ func (t *Txn) NewScan(keyRange KeyRange, options ScanOptions) (*Scan, error) {
 	return s, nil
 }
 
+// IsReadOnly returns Options.ReadOnly.
+func (t *Txn) IsReadOnly() bool { return t.options.ReadOnly }
+
 // NewShardScan is like NewScan, but yields only what shard stores from start on. It is for
 // read-only transactions, which have no writes to overlay.
 func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*Scan, error) {
@@ -93,6 +96,9 @@ func (t *Txn) NewShardScan(shard keyspace.GroupID, start []byte) (*Scan, error) 
 	}
 	return scan, err
 }
+
+// ReportLocks makes Fetch fail with a *ScanBlockedError instead of waiting for an undecided lock. It must precede the first Fetch.
+func (s *Scan) ReportLocks() { s.stored.reportsLocks = true }
 
 // GetPageStart returns the key at which the next page of a shard scan starts, after Next has returned NeedsFetch.
 // The scan has returned all entries below it. A page can advance it without having an entry.

@@ -17,6 +17,7 @@ import (
 	"github.com/primakv/primakv/test/slowtest"
 )
 
+// See journal/bug-counts-omit-a-first-version-partition.md.
 func TestCountsNeedOnlyTheShardsOfTheirCounters(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
@@ -70,8 +71,10 @@ func TestCountsNeedOnlyTheShardsOfTheirCounters(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 		jobCount, err := countReadyJobs(ctx, queue, tenants...)
 		cancel()
-		require.NoError(t, err)
-		require.Equal(t, len(tenants), jobCount)
+		if err == nil {
+			require.Equal(t, len(tenants), jobCount)
+		}
+		knownbug.Expect(t, err)
 	}
 }
 

@@ -14,7 +14,6 @@
 //	} {c0: TENANT} e                          rises with each correction of the tenant's counters, by a migration or a repair
 //	{p} TENANT                                highest partition count so far, if above 1
 //	v {p}                                     Marker
-//	u {p}                                     1, once the queue has had a legacy counter
 //
 // PARTITION is decimal, TIME and SEQUENCE are Unix nanoseconds in 8 big-endian bytes, and STATE is the letter of an
 // index. The hash tags keep each index partition on one shard, so a scan of its head is one request.
@@ -177,6 +176,3 @@ func (k Keys) PartitionCount(tenant string) []byte { return []byte(string(k) + "
 
 // Marker returns the key of the Marker. It is on the shard of the partition counts, but outside their range.
 func (k Keys) Marker() []byte { return []byte(k + "v{p}") }
-
-// LegacyFlag returns the key that exists once a migration or a discovery has found a legacy counter. It is placed like Marker.
-func (k Keys) LegacyFlag() []byte { return []byte(k + "u{p}") }
