@@ -30,6 +30,8 @@ type GroupPlan struct {
 	Intact []Replica
 	// SnapshotRecipients holds the voters that lack an entry which the source has truncated.
 	SnapshotRecipients []Replica
+	// RolledBackNodeIDs holds the nodes of the members whose logs end before an entry that all members have acknowledged.
+	RolledBackNodeIDs []uint32
 }
 
 // PlanGroup takes the surviving replicas of one group, at least one.
@@ -45,6 +47,9 @@ func PlanGroup(replicas []Replica) GroupPlan {
 	}
 	plan.Restart = &wire.GroupRestart{Group: plan.Source.Group, SourceReplicaId: plan.Source.ReplicaId}
 	for _, replica := range replicas {
+		if slices.Contains(plan.Source.Members, replica.ReplicaId) && isBehindFence(replica, []Replica{plan.Source}) {
+			plan.RolledBackNodeIDs = append(plan.RolledBackNodeIDs, keyspace.GetNodeID(replica.ReplicaId))
+		}
 		if replica == plan.Source || slices.Contains(plan.Source.Members, replica.ReplicaId) && !lacksEntry(plan.Source.ReplicaLog, replica.Committed) {
 			plan.Restart.Voters = append(plan.Restart.Voters, replica.ReplicaId)
 			if lacksEntry(replica.ReplicaLog, plan.Source.TermStarts[0]) {
@@ -96,7 +101,12 @@ func (p GroupPlan) coversGeneration(clusterMap *wire.ClusterMap) bool {
 
 // isStale reports whether replica is known to lack entries that it has acknowledged.
 func isStale(replica Replica, replicas []Replica) bool {
-	return replica.HasLostState || slices.ContainsFunc(replicas, func(other Replica) bool {
+	return replica.HasLostState || isBehindFence(replica, replicas)
+}
+
+// isBehindFence reports whether the log of replica ends before the Replicated position of one of replicas.
+func isBehindFence(replica Replica, replicas []Replica) bool {
+	return slices.ContainsFunc(replicas, func(other Replica) bool {
 		// A forced election of data format 3 stored the start of its term for all members, without their acknowledgements.
 		isForced := other.Replicated.GetIndex() == 0 && keyspace.GetGeneration(other.Replicated.GetTerm()) > keyspace.GetGeneration(replica.Last.Term)
 		return !isForced && comparePositions(replica.Last, other.Replicated) < 0

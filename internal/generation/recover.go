@@ -74,6 +74,7 @@ type Run struct {
 	isTakeover        bool
 	hasInspectedTwice bool     // See inspectAgain.
 	confirmedNodeIDs  []uint32 // Of Config.CurrentNodes.
+	rolledBackNodeIDs []uint32 // The GroupPlan.RolledBackNodeIDs of all groups, from the latest makePlan.
 
 	newestMap        *wire.ClusterMap
 	plannedFromMap   *wire.ClusterMap      // The newestMap of the latest makePlan.

@@ -19,7 +19,10 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if len(r.listInitializedSurvivors()) == 0 {
 		return nil, fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
 	}
-	r.plannedFromMap = r.newestMap
+	r.plannedFromMap, r.rolledBackNodeIDs = r.newestMap, nil
+	for _, group := range r.planWithConfirmation(generation, nil).Groups {
+		r.rolledBackNodeIDs = append(r.rolledBackNodeIDs, group.RolledBackNodeIDs...)
+	}
 	plan := r.planWithConfirmation(generation, r.confirmedNodeIDs)
 	if clusterversion.GetActive(plan.ClusterMap) >= clusterversion.Version5 {
 		plan.ClusterMap.PendingRecovery.ConfirmedShards = r.listConfirmedShards(plan)
@@ -31,11 +34,12 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	return plan, cmp.Or(r.checkDiskSpace(plan), r.checkReleases())
 }
 
-// listConfirmedShards returns PendingRecovery.ConfirmedShards for plan.
+// listConfirmedShards returns PendingRecovery.ConfirmedShards for plan. An inherited shard stays listed if plan makes it lossy,
+// because a proof of its loss still refutes the earlier confirmation.
 func (r *Run) listConfirmedShards(plan *Plan) []keyspace.GroupID {
 	unconfirmed := r.planWithConfirmation(plan.ClusterMap.Generation, nil)
-	shards := mergeShards(unconfirmed.ClusterMap.PendingRecovery.LossyShards, listInheritedShards(r.plannedFromMap))
-	return subtractShards(shards, plan.ClusterMap.PendingRecovery.LossyShards)
+	shards := subtractShards(unconfirmed.ClusterMap.PendingRecovery.LossyShards, plan.ClusterMap.PendingRecovery.LossyShards)
+	return mergeShards(shards, listInheritedShards(r.plannedFromMap))
 }
 
 // checkReleases refuses a run that may have to record closed shards in the metadata group, which a leader of cluster version 4 cannot do.
@@ -52,11 +56,13 @@ func (r *Run) checkReleases() error {
 	return nil
 }
 
-// planWithConfirmation takes the untrusted replicas on the nodes confirmedIDs for current.
+// planWithConfirmation takes the untrusted replicas on the nodes confirmedIDs for current. A node's replicas share one
+// disk, so the proof that one of them was rolled back refutes the confirmation for all.
 func (r *Run) planWithConfirmation(generation uint64, confirmedIDs []uint32) *Plan {
 	var survivors []Survivor
 	for _, node := range r.listInitializedSurvivors() {
-		survivors = append(survivors, describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, slices.Contains(confirmedIDs, node.Id)))
+		isConfirmed := slices.Contains(confirmedIDs, node.Id) && !slices.Contains(r.rolledBackNodeIDs, node.Id)
+		survivors = append(survivors, describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, isConfirmed))
 	}
 	return NewPlan(r.plannedFromMap, generation, listNodeIDs(r.result.RetiredNodes), survivors)
 }
@@ -98,14 +104,23 @@ func (r *Run) listUnconfirmedNodes(plan *Plan) (addresses []string) {
 // has confirmed are unknown, and their replicas are trusted by now, so a proof refutes all confirmations of that run.
 func (r *Run) listSuspectShards(staleShards []keyspace.GroupID) []keyspace.GroupID {
 	lossyShards, unconfirmed, remainingIDs := r.plan.ClusterMap.PendingRecovery.LossyShards, r.planWithConfirmation(r.promise.Generation, nil), slices.Clone(r.confirmedNodeIDs)
-	var inheritedShards []keyspace.GroupID
+	inheritedShards := listInheritedShards(r.plannedFromMap)
+	if !slices.ContainsFunc(staleShards, r.refutesInheritedConfirmation) {
+		inheritedShards = nil
+	}
 	for _, shard := range subtractShards(staleShards, lossyShards) {
-		inheritedShards = listInheritedShards(r.plannedFromMap)
 		refutedIDs := listAddedNodeIDs(unconfirmed.Groups[shard], r.plan.Groups[shard])
 		remainingIDs = slices.DeleteFunc(remainingIDs, func(nodeID uint32) bool { return slices.Contains(refutedIDs, nodeID) })
 	}
 	replannedShards := r.planWithConfirmation(r.promise.Generation, remainingIDs).ClusterMap.PendingRecovery.LossyShards
 	return subtractShards(mergeShards(replannedShards, inheritedShards), mergeShards(lossyShards, staleShards))
+}
+
+// refutesInheritedConfirmation reports whether an interrupted run has found staleShard lossless. What the current plan expects
+// is irrelevant, since a later failure may have made the shard lossy there.
+func (r *Run) refutesInheritedConfirmation(staleShard keyspace.GroupID) bool {
+	pending := r.plannedFromMap.PendingRecovery
+	return !slices.Contains(pending.GetLossyShards(), staleShard) || slices.Contains(pending.GetConfirmedShards(), staleShard)
 }
 
 // listInheritedShards returns the shards that an interrupted run may have found lossless only by a confirmation.

@@ -18,10 +18,14 @@ func (c *cluster) findKey(shard keyspace.GroupID) []byte {
 
 // prewriteValue locks the key of shard for a transaction whose primary is the key of shard 1. With no other participant, it commits.
 func (c *cluster) prewriteValue(shard keyspace.GroupID, startTS keyspace.Timestamp, value string, participants ...keyspace.GroupID) *wire.Error {
-	return c.callLeader(&wire.Request{Group: shard, Body: &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
+	return c.callLeader(c.newPrewriteRequest(shard, startTS, value, participants...)).Error
+}
+
+func (c *cluster) newPrewriteRequest(shard keyspace.GroupID, startTS keyspace.Timestamp, value string, participants ...keyspace.GroupID) *wire.Request {
+	return &wire.Request{Group: shard, Body: &wire.Request_Prewrite{Prewrite: &wire.PrewriteRequest{
 		StartTs: startTS, Primary: c.findKey(1), Participants: participants, OnePhase: len(participants) == 1, TtlMs: 60_000,
 		Mutations: []*wire.Mutation{{Key: c.findKey(shard), Value: []byte(value)}},
-	}}}).Error
+	}}}
 }
 
 // readValue returns "" if shard 1 does not answer. The client repeats a request that waits, so this sets the limit.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
@@ -127,11 +128,11 @@ func TestProvenLossRefutesTheConfirmationForAllShards(t *testing.T) {
 func (c *cluster) interruptConfirmedRecovery(dead int) {
 	seeds := []string{getAddress(1), getAddress(2), getAddress(3), getAddress(4)}
 	c.client = router.New(router.Config{Loop: c.scheduler, Sender: filteringEndpoint{endpoint{cluster: c}}, Seeds: seeds})
-	hasStarted := false
+	hasStarted, dropsOtherRequest := false, c.dropsRequest
 	c.dropsRequest = func(request *wire.Request) bool {
 		isUpdate := request.GetAdmin().GetUpdateRecovery() != nil
 		hasStarted = hasStarted || isUpdate
-		return isUpdate
+		return isUpdate || dropsOtherRequest != nil && dropsOtherRequest(request)
 	}
 	run := c.startRecovery(c.confirmAllNodes(generation.Config{}), dead)
 	c.waitUntil(networkDelay, func() bool { return hasStarted })
@@ -164,4 +165,48 @@ func TestProvenLossRefutesTheConfirmationOfAnInterruptedRunAtVersion4(t *testing
 		}
 		require.Contains(t, c.recoverWithLoss(dead).LossyShards, keyspace.GroupID(unprovenShard))
 	}
+}
+
+// A second failure makes shard 1 lossy in the plan of the next run. Its proof must still refute the confirmation of the first.
+func TestLossOfALossyShardRefutesTheConfirmationOfAnInterruptedRun(t *testing.T) {
+	for _, version := range []clusterversion.Version{oldVersion, newVersion} {
+		c, dead := startClusterWithProvableLoss(t, version)
+		suspectShards := c.recoverWithLoss(dead).LossyShards
+
+		c, dead = startClusterWithProvableLoss(t, version)
+		nodeIDs := slices.Sorted(slices.Values(c.getNode(dead%4 + 1).ClusterMap().Groups[1].NodeIds))
+		stale, lagging := int(nodeIDs[1]), int(nodeIDs[2])
+		// Without reports, no shard gets a third replica.
+		c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetReport() != nil }
+		c.interruptConfirmedRecovery(dead)
+		c.stopNode(stale)
+		c.restartNode(lagging)
+		result, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true}, dead, stale))
+		require.NoError(t, err)
+		assert.Subset(t, result.LossyShards, suspectShards, "cluster version %d", version)
+	}
+}
+
+// The restart of the fourth node sets a fence in its own groups only. Those prove that a node of shard 1 runs on an old copy.
+func TestFenceOfAnotherShardRefutesTheConfirmationOfANode(t *testing.T) {
+	c := startCluster(t, 4, 8, Config{})
+	dead, stale, lagging := c.listShardMembers()
+	c.writeValue("old")
+	staleCopy := c.copyDisk(stale)
+	c.restartNode(1 + 2 + 3 + 4 - dead - stale - lagging)
+	c.waitUntilReady()
+	c.scheduler.Advance(time.Second)
+	c.stopNode(lagging)
+	c.writeValue("new")
+	c.stopNode(dead)
+	c.stopNode(stale)
+	require.NoError(t, c.startNode(stale, staleCopy))
+	c.restartNode(lagging)
+
+	var refusal *generation.DataLossError
+	require.ErrorAs(t, c.tryRecoverUnconfirmed(dead), &refusal)
+	assert.NotContains(t, refusal.UnconfirmedNodes, getAddress(stale))
+	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{ClosesLossyShards: true}), dead))
+	require.ErrorAs(t, err, &refusal)
+	require.Contains(t, refusal.Shards, keyspace.GroupID(1))
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -177,4 +178,74 @@ func TestRecoverThatLeavesAShardClosedIsNotTakenOver(t *testing.T) {
 	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, err)
 	c.scheduler.Advance(2 * time.Minute)
 	require.Equal(t, result.Generation, c.getStatus().Generation)
+}
+
+// The command, its takeovers and a returning lost node run beside each other, while links fail and the survivors restart.
+func TestTakeoversAcrossPartitionsLoseNoWrite(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c, random := startClusterWithDeadNode(t), rand.New(rand.NewPCG(seed, 0))
+			isOperatorCutOff, possibleValues := false, []string{"old"}
+			// The operator's link first fails after this many requests from the first freeze on.
+			requestsUntilCutOff, hasFrozen := 1+random.IntN(10), false
+			dropsRequest := func(request *wire.Request) bool {
+				if hasFrozen = hasFrozen || request.GetAdmin().GetRecovery().GetFreeze() != nil; hasFrozen {
+					requestsUntilCutOff--
+					isOperatorCutOff = isOperatorCutOff || requestsUntilCutOff == -1
+				}
+				return isOperatorCutOff && (request.GetAdmin() != nil || request.GetSettlement() != nil)
+			}
+			c.client = router.New(router.Config{Loop: c.scheduler, Sender: lossyEndpoint{endpoint{cluster: c}, dropsRequest}, Seeds: []string{getAddress(1), getAddress(2)}})
+			run := c.startRecovery(generation.Config{}, 3)
+			c.scheduler.Advance(time.Second)
+			for step := range 12 {
+				c.isPartitioned = nil
+				if isolated := getAddress(1 + random.IntN(5)); random.IntN(3) > 0 {
+					c.isPartitioned = func(first, second string) bool { return first == isolated && second != first }
+				}
+				switch number := 1 + random.IntN(12); {
+				case number <= 3:
+					c.restartNode(number)
+				case number <= 5:
+					isOperatorCutOff = !isOperatorCutOff
+				}
+				c.scheduler.Advance(time.Duration(random.Int64N(int64(20 * time.Second))))
+				if c.getNode(3).failure != nil {
+					c.stopNode(3)
+				}
+				value := fmt.Sprint(step)
+				if possibleValues = append(possibleValues, value); c.tryWriteValue(value) {
+					possibleValues = []string{value}
+				}
+			}
+			run.Cancel(errRunCancelled)
+			c.isPartitioned, isOperatorCutOff, requestsUntilCutOff = nil, false, -1
+			c.stopNode(3)
+			c.scheduler.Advance(2 * time.Minute)
+			require.NoError(t, c.tryRecover(3))
+			require.Contains(t, possibleValues, c.readValue())
+		})
+	}
+}
+
+// lossyEndpoint is the endpoint of a client that loses the requests for which dropsRequest returns true.
+type lossyEndpoint struct {
+	endpoint
+	dropsRequest func(*wire.Request) bool
+}
+
+func (e lossyEndpoint) SendRequest(address string, request *wire.Request) {
+	if !e.dropsRequest(request) {
+		e.endpoint.SendRequest(address, request)
+	}
+}
+
+// tryWriteValue reports whether shard 1 has acknowledged value within 2 s.
+func (c *cluster) tryWriteValue(value string) bool {
+	call := func(request *wire.Request) *wire.Response {
+		return c.awaitResponse(func(done func(*wire.Response)) { c.client.Call(request, time.Second, done) })
+	}
+	timestamps := call(newTimestampRequest())
+	return timestamps.Error == nil && call(c.newPrewriteRequest(1, timestamps.GetTimestamps().First, value, 1)).Error == nil
 }
