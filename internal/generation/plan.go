@@ -21,6 +21,8 @@ type Survivor struct {
 	NodeID     uint32
 	ClusterMap *wire.ClusterMap // The node's own.
 	Replicas   []Replica
+	// CopyBudgetBytes is the size of the snapshots that the node may send and receive for second voters.
+	CopyBudgetBytes int64
 }
 
 // Plan is the start of a generation.
@@ -73,6 +75,11 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 			plan.UnreadableShards = append(plan.UnreadableShards, group)
 		}
 		plan.Groups = append(plan.Groups, groupPlan)
+	}
+	if clusterversion.GetActive(next) >= clusterversion.Version5 { // An earlier release forgets an unfinished copy at a restart.
+		plan.addSecondVoters(survivors, replicasByGroup)
+	}
+	for group, groupPlan := range plan.Groups {
 		next.Groups[group] = placeGroup(next.Groups[group].NodeIds, groupPlan.Restart, survivorIDs)
 	}
 	slices.Sort(lossyShards)
@@ -110,12 +117,12 @@ func (p *Plan) ListRestarts(nodeID uint32) (restarts []*wire.GroupRestart) {
 	return restarts
 }
 
-// placeGroup returns at most as many nodes as previous has: the source's, those of the other voters, and then the other survivors in previous.
-// They keep their order, and so the preferred leader.
+// placeGroup returns at most as many nodes as previous has, or two: the source's, those of the other voters, and then the other survivors
+// in previous. They keep their order, and so the preferred leader.
 func placeGroup(previous []uint32, restart *wire.GroupRestart, survivorIDs []uint32) *wire.Placement {
 	var nodeIDs []uint32
 	for _, nodeID := range slices.Concat([]uint32{keyspace.GetNodeID(restart.SourceReplicaId)}, keyspace.ListNodeIDs(restart.Voters), previous) {
-		if len(nodeIDs) < len(previous) && slices.Contains(survivorIDs, nodeID) && !slices.Contains(nodeIDs, nodeID) {
+		if len(nodeIDs) < max(len(previous), 2) && slices.Contains(survivorIDs, nodeID) && !slices.Contains(nodeIDs, nodeID) {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}

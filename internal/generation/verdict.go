@@ -72,7 +72,8 @@ func describeSurvivor(nodeID uint32, inspection *wire.NodeInspection, isConfirme
 	for _, replica := range inspection.Report.Replicas {
 		reportsByGroup[replica.Status.Group] = replica
 	}
-	survivor, isRetired := Survivor{NodeID: nodeID, ClusterMap: inspection.ClusterMap}, slices.ContainsFunc(inspection.Promises, IsRetirement)
+	survivor := Survivor{NodeID: nodeID, ClusterMap: inspection.ClusterMap, CopyBudgetBytes: getCopyBudget(inspection.Report)}
+	isRetired := slices.ContainsFunc(inspection.Promises, IsRetirement)
 	for _, log := range inspection.Logs {
 		report := reportsByGroup[log.Group]
 		status := report.GetStatus()

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 var (
@@ -59,12 +56,6 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 				undo := inject(s.drawTarget())
 				s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
 				undo()
-			}
-			if err := s.waitUntil(recoverDelay, s.checkReplicas); err != nil && strings.Contains(s.describeReplicas(), recovery.SingleVoterAdvice) {
-				// The bug of TestOnlyVoterResumesAfterARestart: the only copy has restarted before its first replica was added.
-				knownbug.ExpectRace(t, err)
-				_, err = s.recoverCluster(generation.Config{})
-				require.NoError(t, err)
 			}
 			s.isWorkloadStopped = true
 			require.NoError(t, errors.Join(s.checkRecovery(), s.checkHistory(), s.checkLeadersSince(result.Generation)))
