@@ -1,4 +1,4 @@
-# A single voter needs another `recover` after a restart or a pause (open)
+# A single voter needs another `recover` after a restart or a pause (narrowed)
 
 **Found by** the simulator, and on real processes in the [last check of the previous release](check-after-the-last-fixes.md).
 
@@ -14,10 +14,12 @@ which the fault model allows. V's disk and messages are the same in both, so if 
 | --- | --- |
 | Ask the other nodes of V's map, or its learners. | There may be none. Otherwise they may have been cut off and replaced in run 2, and then answer as in run 1. |
 | Never replace V's first learner without its consent. | A learner that dies keeps the group on one disk until another `recover`. |
-| Make an empty survivor a second voter. | It is safe. But no shard reopens until all have committed, so every such recovery would keep the whole cluster closed during a copy of the data. It cannot help a sole survivor. |
+| Ask the metadata group, as a reviewer (a model) proposed. | It can show that the group has not grown, but not that V still has the writes that it acknowledged alone. V would serve a copy from its time as the only voter, unless a marker survives. After the loss of two nodes of three, V is also the metadata group's only voter. |
+| Trust V unless a marker shows a stale disk, as a cluster of one node does. | That turns this outage into that cluster's silent loss, and V could also fork a group that has grown. |
+| Make an empty survivor a second voter. | Chosen, for copies of bounded size. It cannot help a sole survivor. |
 | Trust V after a restart of under 2 s, if its restart marker has a recent boot time and matches its log. | See below. |
 
-These were compared by reasoning, and none was built.
+The others were compared by reasoning. `TestCopyOfTheOnlySurvivingNodeServesNothing` has the run that a witness would get wrong.
 
 A marker with a time seems as good as a process that has kept running, but it is weaker. Let V be restored with its memory and a continuing clock, and restart before it hears from Y or Z.
 The restored process would have lost its trust at their first message, which shows the lost time. The new one has a clock that no peer knows. It also elects itself in a new term, which can reach or exceed
@@ -26,6 +28,20 @@ theirs, so Y can follow it and take its own committed entries for lost state. To
 
 ## What was fixed
 
+From cluster version 5 on, the plan adds a voter without data to each group that would have one. The group commits nothing until that voter has its snapshot, so it never acknowledges
+a write on one disk. After a restart, the ordinary rule for two voters applies, one of which may be empty. No rule of trust or election has changed.
+
+The recipient is an active node without data of the group, preferably one that the map already names. A damaged source, a blocked node or a disk without room gets no such copy, because the recovery would never end.
+
+**Cost.** No shard reopens until all have committed, so the cluster stays closed during these copies. Each node therefore sends and receives at most 1 GiB, the metadata group first.
+Without a bound, the fix would replace a possible outage during a long copy with a certain one. If the recipient dies before a third replica exists, the group needs `recover`, as any group of two does.
+
 `status` recognizes the single voter beside recovering learners, and prints the command with `--confirm-current`. `TestSingleVoterBesideARecoveringLearnerNeedsARecovery` failed before.
 
-**Tests.** `TestOnlyVoterResumesAfterARestart` is an expected failure. `TestDeadNodeReturnsAfterRecover` had silently run a second `recover` in this state, and now records it as the same known bug.
+## What remains
+
+A group keeps one voter if only one initialized node survives, beyond the bound, or in the cases above. For a sole survivor, the two runs above prove that it can either serve alone or resume by itself, but not both.
+A wiped node that has yet to join when the command runs is no recipient. `TestDeadNodeReturnsAfterRecover` meets that in 4 of 400 seeds, and needed a second `recover` in 4 before the fix too.
+
+**Tests.** `TestOnlySurvivingReplicaResumesAfterARestartBesideAnotherNode`, `TestCopyOfTheOnlySurvivingReplicaLosesNoLaterWrite` and `TestRecoverBesideAnEmptyNodeOutlastsARestart` failed before.
+`TestDeadNodeReturnsAfterRecover` tolerates a second `recover` only if the wiped node had yet to join. `TestOnlyVoterResumesAfterARestart`, with a sole survivor, is an expected failure.

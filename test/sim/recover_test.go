@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 var (
@@ -39,6 +42,8 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 			require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
 
 			dead, returnDeadNode, lastEarlierTS := s.exceedFaultTolerance()
+			// The wiped node may have yet to join.
+			hasOneSurvivor := len(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == dead || m.node.ClusterMap() == nil })) == 1
 			result, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, dead)
 			require.NoError(t, err, s.describeReplicas())
 			require.Greater(t, s.requestTimestamp(), lastEarlierTS)
@@ -56,6 +61,12 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 				undo := inject(s.drawTarget())
 				s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
 				undo()
+			}
+			if err := s.waitUntil(recoverDelay, s.checkReplicas); err != nil && hasOneSurvivor && strings.Contains(s.describeReplicas(), recovery.SingleVoterAdvice) {
+				// The bug of TestOnlyVoterResumesAfterARestart: the only copy has restarted before its first replica was added.
+				knownbug.ExpectRace(t, err)
+				_, err = s.recoverCluster(generation.Config{})
+				require.NoError(t, err)
 			}
 			s.isWorkloadStopped = true
 			require.NoError(t, errors.Join(s.checkRecovery(), s.checkHistory(), s.checkLeadersSince(result.Generation)))
