@@ -19,3 +19,5 @@ That breaks the promise that an unreturned claim is no attempt, and makes every 
 
 A second variant keeps the record exact, and raises only the value that a claim returns (reasoned). A claim and `GetJob` would then disagree, and the second delivery would still show 3.
 So `Attempt` can end up equal to the deliveries, or be distinct, but not both.
+
+[A later entry](queue-delivery-bounds.md) extends the proof to every design.

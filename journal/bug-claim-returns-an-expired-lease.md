@@ -17,3 +17,5 @@ Refusing a late commit would still leave the response. Only a second transaction
 
 **Tests.** `TestWaitAndClaimRenewsALeaseThatItsCommitHasUsedUp` failed with `"-493.286096ms" is not greater than or equal to "500ms"`.
 `TestRenewalOmitsARevokedLease` and `TestWaitAndClaimEndsWithALeaseDurationBelowItsCommitLatency` were written with the fix.
+
+[A later entry](queue-delivery-bounds.md) extends the proof to every design.

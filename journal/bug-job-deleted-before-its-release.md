@@ -30,3 +30,5 @@ transaction was then `Ready` beside its replacement (`TestLateRelease`, "restore
 - The sample worker never deleted dead jobs, which left the choice of a retention to its readers. It now keeps them for a week.
 
 **Test.** `TestJobOutlivesItsDeletionBeforeARelease` is an expected failure.
+
+[A later entry](queue-delivery-bounds.md) extends the proof to every design.
