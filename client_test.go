@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/primakv/primakv"
 	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/coordinator"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/primakvtest"
 )
 
@@ -42,9 +44,13 @@ func TestCloseEndsBlockedAndLaterCalls(t *testing.T) {
 
 	closing, err := primakv.Open(f.ctx, primakv.Config{Endpoints: endpoints[:1]})
 	require.NoError(t, err)
+	shardCount := (*internalclient.Client)(closing).ShardCount()
+	primaryIndex := slices.IndexFunc(keys, func(key []byte) bool {
+		return keyspace.LocateKey(key, shardCount) != keyspace.LocateKey(keys[0], shardCount)
+	})
 	var group errgroup.Group
 	group.Go(func() error {
-		return closing.Update(f.ctx, func(txn *primakv.Txn) error { return putAll(txn, keys, "blocked") }, longTTL)
+		return closing.Update(f.ctx, func(txn *primakv.Txn) error { return putAll(txn, keys, "blocked") }, longTTL, primakv.WithPrimary(keys[primaryIndex]))
 	})
 	for len(f.listLocks()) == 1 {
 		time.Sleep(time.Millisecond)

@@ -30,8 +30,8 @@ func TestAbortAfterAnExhaustedDiskExpiresAtTheHorizon(t *testing.T) {
 	abortAfterRefusal := func(code wire.ErrorCode) *wire.AbortRequest {
 		h := newHarness(t)
 		h.commit(h.put(h.begin(Options{}), key1, key2))
+		h.lockPrimary(1)
 		h.skipSent()
-		h.answer(preparedResponse, "prewrite@1")
 		h.answer(newFailure(code), "prewrite@2")
 		return h.expectSent("abort@1")[0].GetAbort()
 	}
@@ -43,8 +43,8 @@ func TestAbortAfterAnExhaustedDiskExpiresAtTheHorizon(t *testing.T) {
 func TestAbortAfterATimeoutExpiresAtTheHorizon(t *testing.T) {
 	h := newHarness(t)
 	_, task := h.commit(h.put(h.begin(Options{}), key1, key2))
+	h.lockPrimary(1)
 	h.skipSent()
-	h.answer(preparedResponse, "prewrite@1")
 	task.Cancel(context.DeadlineExceeded)
 	require.True(t, h.expectSent("abort@1")[0].GetAbort().ExpiresAtHorizon)
 }

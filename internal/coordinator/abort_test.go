@@ -19,9 +19,9 @@ func (h *harness) failCommitAfterQueueScan() (*result, Task) {
 	txn := h.begin(Options{UsesRetry: true})
 	txn.queueScans.findOrAddScan(KeyRange{Start: key2})
 	committed, task := h.commit(h.put(txn, key1, key2))
+	h.lockPrimary(1)
 	h.skipSent()
-	h.answer(preparedResponse, "prewrite@2")
-	h.answer(newConflict(key1), "prewrite@1")
+	h.answer(newConflict(key2), "prewrite@2")
 	h.expectSent("abort@1")
 	require.False(h.t, committed.isDone, "the rerun could overtake the Finalize")
 	return committed, task

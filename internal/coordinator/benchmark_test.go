@@ -44,8 +44,6 @@ func (*instantCluster) ReadTimestamp(response *wire.Response) (keyspace.Timestam
 	return response.GetTimestamps().GetFirst(), response.Error
 }
 
-func (*instantCluster) IsLeaderSuspected(keyspace.GroupID) bool { return false }
-
 func (*instantCluster) IsUnreachable(keyspace.GroupID) bool { return false }
 
 var openWindow = loadcontrol.NewWindow(nil)

@@ -26,7 +26,7 @@ func TestCommitTakesNoLockWhileAWindowIsFull(t *testing.T) {
 	h.commit(h.put(h.begin(Options{}), key1))
 	h.expectSent("prewrite@1")
 	h.windows[2].Leave()
-	h.expectSent("prewrite@1", "prewrite@2")
+	h.expectSent("prewrite@1")
 	require.Equal(t, 2, h.coordinator.clientWindow.CountDemand())
 }
 

@@ -111,10 +111,16 @@ func (m *commit) requestStatus(done func(*wire.Response)) {
 }
 
 // probeParticipants waits for an answer from each participant that seems unreachable, so that a
-// problem of one shard does not leave locks on the others.
+// problem of one shard does not leave locks on the others. A commit that does not lock its primary first always probes that shard.
 func (m *commit) probeParticipants() {
 	for _, shard := range m.prepared.Participants {
-		if !m.isDecided && m.router.IsUnreachable(shard) {
+		switch {
+		case m.isDecided:
+		case m.router.IsUnreachable(shard):
+			m.txn.suspendForOutage()
+			m.probeParticipant(shard)
+		case shard == m.primaryShard && len(m.participants) > 1 && !m.locksPrimaryFirst():
+			m.scheduleHeartbeats() // They suspend the step if shard becomes unreachable.
 			m.probeParticipant(shard)
 		}
 	}
@@ -155,10 +161,19 @@ func (m *commit) countResponse(shard keyspace.GroupID, response *wire.Response) 
 	return m.pendingCount == 0
 }
 
-// prewrite locks all participants in parallel. A shared commit first locks the primary alone, whose
+func (m *commit) isLarge() bool { return m.txn.keys.writeSize > maxForwardedSize }
+
+// locksPrimaryFirst reports whether the secondaries are prewritten only after the primary has answered. Their locks would
+// otherwise last as long as an outage of its shard. Two kinds of commit probe that shard instead: a large one, which then holds
+// no lock during its largest upload, and one with a priority, whose contended keys would wait for another sync.
+func (m *commit) locksPrimaryFirst() bool {
+	return m.isShared || !m.isLarge() && m.txn.queue.priority == 0
+}
+
+// prewrite locks the participants in one or two rounds. A shared commit must lock the primary first, whose
 // record accepts one digest, so that a mismatching commit leaves no trace on any other shard.
 func (m *commit) prewrite() {
-	count, offset, isLarge := len(m.participants), 0, m.txn.keys.writeSize > maxForwardedSize
+	count, offset := len(m.participants), 0
 	switch {
 	case m.canCommitInOnePhase():
 		// The shard may commit by itself, so only it can report an abort from here on.
@@ -167,14 +182,13 @@ func (m *commit) prewrite() {
 		count, offset = 1, m.findPrimary()
 	case m.lastPhase == AfterPartialPrewrite:
 		count, offset = max(1, count/2), m.loop.Rand().IntN(count)
-	case m.sentCount == 0 && !isLarge && m.router.IsLeaderSuspected(m.primaryShard):
-		// The locks of the secondaries would last as long as an outage of the primary's shard.
+	case m.sentCount == 0 && m.locksPrimaryFirst():
 		count, offset = 1, m.findPrimary()
 	}
 	if (m.hasOldStartTS || len(m.validations) > 0) && m.sentCount == 0 {
 		m.requestCommitBound()
 	}
-	if count == len(m.participants) && isLarge {
+	if count == len(m.participants) && m.isLarge() {
 		m.sendLargestPrewritesFirst()
 	}
 	for index := range count {

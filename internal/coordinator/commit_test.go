@@ -19,20 +19,19 @@ func TestCommitPath(t *testing.T) {
 	lowKey := makeKey(2, "a")
 	committed, _ := h.commit(h.put(txn, key2, key1, lowKey))
 
-	prewrites := h.expectSent("prewrite@1", "prewrite@2")
-	first, second := prewrites[0].GetPrewrite(), prewrites[1].GetPrewrite()
+	second := h.lockPrimary(2)
+	first := h.expectSent("prewrite@1")[0].GetPrewrite()
 	require.Equal(t, key2, first.Primary)
 	require.Equal(t, []uint32{1, 2}, first.Participants)
 	require.Equal(t, first.Digest, second.Digest)
 	require.EqualValues(t, 50, first.TtlMs)
 	require.Equal(t, [][]byte{lowKey, key2}, [][]byte{second.Mutations[0].Key, second.Mutations[1].Key})
 
-	h.answer(preparedResponse, "prewrite@1")
 	require.Equal(t, txn.startTS.Load()+keyspace.TimestampStep, h.oracleTS, "only a lower bound of CommitTS precedes the last prewrite response")
 	h.oracleTS += keyspace.TimestampStep
 	gapUsedUp := newStatus(wire.TxnState_PREPARED, 0)
 	gapUsedUp.GetStatus().MinCommitTs = h.oracleTS
-	h.answer(gapUsedUp, "prewrite@2")
+	h.answer(gapUsedUp, "prewrite@1")
 	validate := h.expectSent("validate@3")[0].GetValidate()
 	require.Equal(t, [][]byte{key3}, validate.Keys)
 	require.Equal(t, gapUsedUp.GetStatus().MinCommitTs+keyspace.TimestampStep, validate.CommitTs)
@@ -87,7 +86,8 @@ func TestCommitWithoutWritesSendsNothing(t *testing.T) {
 func TestUnwrittenPrimaryGetsEmptyPrewrite(t *testing.T) {
 	h := newHarness(t)
 	h.commit(h.put(h.begin(Options{Primary: key3}), key1))
-	require.Empty(t, h.expectSent("prewrite@1", "prewrite@3")[1].GetPrewrite().Mutations)
+	require.Empty(t, h.lockPrimary(3).Mutations)
+	h.expectSent("prewrite@1")
 }
 
 func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
@@ -101,6 +101,7 @@ func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 		h := newHarness(t)
 		txn := h.put(h.begin(Options{}), key1, key2, key3)
 		committed, _ := h.commit(txn)
+		h.lockPrimary(1)
 		h.skipSent()
 		h.answer(newFailure(code), "prewrite@2")
 		h.expectSent("abort@1")
@@ -223,6 +224,7 @@ func TestNoPrewriteWhileParticipantIsUnreachable(t *testing.T) {
 
 	h.commit(h.put(h.begin(Options{}), key1, key2))
 	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@2")
+	h.answer(preparedResponse, "prewrite@1")
 	h.expectSent("inspectlock@2", "prewrite@1", "prewrite@2")
 }
 
@@ -231,6 +233,7 @@ func TestCommitsShareOneHeartbeatPerShard(t *testing.T) {
 	first, second := h.begin(Options{LockTTL: 90 * time.Millisecond}), h.begin(Options{LockTTL: 90 * time.Millisecond})
 	h.commit(h.put(first, key1, key2))
 	h.commit(h.put(second, key2, key3))
+	h.answer(preparedResponse, "prewrite@2", "prewrite@1")
 	h.skipSent()
 	h.loop.Advance(30 * time.Millisecond)
 	shared := h.expectSent("heartbeat@1", "heartbeat@2", "heartbeat@3")[1]
@@ -241,11 +244,12 @@ func TestHeartbeatsLastUntilPrepareReturns(t *testing.T) {
 	h := newHarness(t)
 	txn, prepared := h.put(h.begin(Options{LockTTL: 90 * time.Millisecond}), key1, key2), h.newResult()
 	txn.Prepare(prepared.set)
-	require.EqualValues(t, 90, h.expectSent("prewrite@1", "prewrite@2")[0].GetPrewrite().TtlMs)
+	require.EqualValues(t, 90, h.lockPrimary(1).TtlMs)
+	h.expectSent("prewrite@2")
 	h.loop.Advance(60 * time.Millisecond)
 	h.expectSent("heartbeat@1", "heartbeat@2", "heartbeat@1", "heartbeat@2")
 
-	h.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	h.answer(preparedResponse, "prewrite@2")
 	prepared.expect()
 	require.Equal(t, PreparedTxn{testID, h.oracleTS, []uint32{1, 2}, nil}, txn.Prepared())
 	h.loop.Advance(time.Minute)

@@ -43,8 +43,6 @@ type Router interface {
 	GetDelayReason(request *wire.Request) string
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
-	// IsLeaderSuspected reports whether the leader of group is unknown, or a search for it has begun.
-	IsLeaderSuspected(group keyspace.GroupID) bool
 	// CheckReplacement returns a failure if another cluster has taken the place of the router's.
 	CheckReplacement() *wire.Error
 	// ReadTimestamp returns the timestamp in the response to a forwarded request, unless it is from an outdated oracle.

@@ -92,8 +92,9 @@ func (d *delegation) deliverLastResponse() {
 func TestDelegateRunsTheWholeCommit(t *testing.T) {
 	d := startDelegation(t)
 	d.deliverRequest()
-	d.node.expectSent("prewrite@1", "prewrite@2")
-	d.node.answer(preparedResponse, "prewrite@1", "prewrite@2")
+	d.node.lockPrimary(1)
+	d.node.expectSent("prewrite@2")
+	d.node.answer(preparedResponse, "prewrite@2")
 	d.node.answer(emptyResponse, "validate@3")
 	d.node.answer(committedResponse, "commit@1")
 	d.node.expectSent("validate@3", "commit@1", "finalize(COMMITTED)@2")
@@ -119,6 +120,7 @@ func TestDelegateEndsABlockedCommitThatItsClientHasAborted(t *testing.T) {
 func TestDelegateReportsTheCauseOfAnAbort(t *testing.T) {
 	d := startDelegation(t)
 	d.deliverRequest()
+	d.node.lockPrimary(1)
 	d.node.answer(newConflict(key2), "prewrite@2")
 	require.Empty(t, d.responses, "another copy of the request may commit")
 	d.node.answer(abortedResponse, "abort@1")

@@ -87,9 +87,8 @@ func TestOnlyCheckedFirstAttemptsReadEarly(t *testing.T) {
 func TestCommitChecksReadKeysFromEarlyRead(t *testing.T) {
 	h := newHarness(t)
 	h.commit(h.put(h.readEarly(h.beginLazily(), key1), key1, key2))
-	prewrites := h.expectSent("prewrite@1", "prewrite@2")
-	require.EqualValues(t, earlyReadTS, prewrites[0].GetPrewrite().Mutations[0].ReadTs)
-	require.Zero(t, prewrites[1].GetPrewrite().Mutations[0].ReadTs)
+	require.EqualValues(t, earlyReadTS, h.lockPrimary(1).Mutations[0].ReadTs)
+	require.Zero(t, h.expectSent("prewrite@2")[0].GetPrewrite().Mutations[0].ReadTs)
 
 	h = newHarness(t)
 	h.commit(h.put(h.readEarly(h.beginLazily(), key1), key2))

@@ -50,7 +50,6 @@ type harness struct {
 	oracleTS      keyspace.Timestamp
 	oracleError   *wire.Error
 	unreachable   map[keyspace.GroupID]bool
-	suspected     map[keyspace.GroupID]bool
 	windows       [testShardCount + 1]*loadcontrol.Window // Calls do not enter them.
 
 	resendCallbacks map[*wire.Request]func()
@@ -105,8 +104,6 @@ func (*harness) CheckReplacement() *wire.Error { return nil }
 func (*harness) ReadTimestamp(response *wire.Response) (keyspace.Timestamp, *wire.Error) {
 	return response.GetTimestamps().GetFirst(), response.Error
 }
-
-func (h *harness) IsLeaderSuspected(group keyspace.GroupID) bool { return h.suspected[group] }
 
 func (h *harness) IsUnreachable(group keyspace.GroupID) bool { return h.unreachable[group] }
 
@@ -277,6 +274,15 @@ func (h *harness) commit(txn *Txn) (*result, Task) {
 	task := txn.Commit(committed.set)
 	h.loop.Advance(0)
 	return committed, task
+}
+
+// lockPrimary requires that only the prewrite of shard was sent since the last check, and answers and returns it.
+func (h *harness) lockPrimary(shard keyspace.GroupID) *wire.PrewriteRequest {
+	h.t.Helper()
+	name := fmt.Sprint("prewrite@", shard)
+	prewrite := h.expectSent(name)[0].GetPrewrite()
+	h.answer(preparedResponse, name)
+	return prewrite
 }
 
 // reachCommit returns a transaction on key1 and key2 whose Commit request is pending.

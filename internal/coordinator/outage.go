@@ -35,7 +35,6 @@ func (m *commit) suspendStepIfUnreachable() {
 func (m *commit) probeParticipant(shard keyspace.GroupID) {
 	window := m.router.GetWindow(shard)
 	window.Enter()
-	m.txn.suspendForOutage()
 	m.pendingCount++
 	m.call(newInspectRequest(shard, m.prepared.ID), func(response *wire.Response) {
 		if window.Leave(); response.Error.GetCode() == wire.ErrorCode_UNAVAILABLE {

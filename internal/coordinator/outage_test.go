@@ -69,7 +69,7 @@ func TestProbedCommitReturnsToTheClientWindow(t *testing.T) {
 	h.fillClientWindow()
 	demand := h.coordinator.clientWindow.CountDemand()
 	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@2")
-	h.expectSent("inspectlock@2", "prewrite@1", "prewrite@2")
+	h.expectSent("inspectlock@2", "prewrite@1")
 	h.expectClientWindowDemand(demand + 1)
 	require.Zero(t, h.windows[2].CountDemand())
 }

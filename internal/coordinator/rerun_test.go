@@ -77,7 +77,7 @@ func TestHolderThatNeedsAnUnreachableShardReleasesItsSpans(t *testing.T) {
 		holder := h.startHolder()
 		h.unreachable[3] = true
 		h.commit(h.put(holder, key1, key3))
-		h.expectSent("releasespans@1", "releasespans@2", "inspectlock@3")
+		h.expectSent("inspectlock@1", "releasespans@1", "releasespans@2", "inspectlock@3")
 	})
 	t.Run("read", func(t *testing.T) {
 		h := newHarness(t)

@@ -28,7 +28,8 @@ func TestPredictedConflict(t *testing.T) {
 			}
 			committed, _ := h.commit(h.put(txn, key3, key2, key1))
 			if test.expected == nil {
-				h.expectSent("prewrite@1", "prewrite@2", "prewrite@3")
+				h.lockPrimary(3)
+				h.expectSent("prewrite@1", "prewrite@2")
 				return
 			}
 			if h.expectSent(); test.usesRetry {

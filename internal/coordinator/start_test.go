@@ -19,7 +19,6 @@ func (h *harness) beginLazily() *Txn {
 func newHarnessWithUnusedTimestamp(t *testing.T) (h *harness, unusedTS keyspace.Timestamp) {
 	h = newHarness(t)
 	committed, _ := h.commit(h.put(h.beginLazily(), key3, key4))
-	h.answer(preparedResponse, "prewrite@4")
 	h.answer(committedResponse, "prewrite@3")
 	committed.expect()
 	h.skipSent()
@@ -30,10 +29,11 @@ func TestCommitWithoutReadLiesAboveFreshTimestamp(t *testing.T) {
 	h, unusedTS := newHarnessWithUnusedTimestamp(t)
 	for range 2 { // Each commit leaves its fresh timestamp to the next.
 		h.commit(h.put(h.beginLazily(), key1, key2))
-		prewrite := h.expectSent("prewrite@1", "prewrite@2")[0].GetPrewrite()
+		prewrite := h.lockPrimary(1)
+		h.expectSent("prewrite@2")
 		require.Equal(t, unusedTS, prewrite.StartTs)
 		require.True(t, prewrite.Mutations[0].Blind)
-		h.answer(preparedResponse, "prewrite@1", "prewrite@2")
+		h.answer(preparedResponse, "prewrite@2")
 		require.Greater(t, h.oracleTS, unusedTS)
 		unusedTS = h.oracleTS
 		require.Equal(t, unusedTS+1, h.expectSent("commit@1")[0].GetCommit().CommitTs)
@@ -71,7 +71,7 @@ func TestCommitWithoutReadAbortsIfOracleFails(t *testing.T) {
 	h, _ := newHarnessWithUnusedTimestamp(t)
 	h.oracleError = newFailure(wire.ErrorCode_UNAVAILABLE).Error
 	committed, _ := h.commit(h.put(h.beginLazily(), key1, key2))
-	h.expectSent("prewrite@1", "prewrite@2", "abort@1")
+	h.expectSent("prewrite@1", "abort@1")
 	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 	committed.expect(ErrUnavailable)
 
@@ -84,6 +84,7 @@ func TestUnusedTimestampBelowSafePointCausesRerun(t *testing.T) {
 	h, _ := newHarnessWithUnusedTimestamp(t)
 	txn := h.put(h.beginLazily(), key1, key2)
 	committed, _ := h.commit(txn)
+	h.lockPrimary(1)
 	h.answer(newFailure(wire.ErrorCode_TXN_TOO_OLD), "prewrite@2")
 	h.answer(abortedResponse, "abort@1")
 	require.NotErrorIs(t, committed.err, ErrTxnTooOld)

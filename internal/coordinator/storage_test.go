@@ -29,7 +29,8 @@ func TestWritesOfAnUnansweredPrewriteAreNotRecycled(t *testing.T) {
 	h := newHarness(t)
 	txn := h.put(h.begin(Options{}), key1, key2)
 	committed, task := h.commit(txn)
-	prewrite := h.expectSent("prewrite@1", "prewrite@2")[1]
+	h.lockPrimary(1)
+	prewrite := h.expectSent("prewrite@2")[0]
 	task.Cancel(context.Canceled)
 	h.loop.Advance(0)
 	committed.expect(context.Canceled)

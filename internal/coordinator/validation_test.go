@@ -16,17 +16,19 @@ func newValueFailure(code wire.ErrorCode, key []byte) *wire.Response {
 	return &wire.Response{Error: &wire.Error{Code: code, Key: key}}
 }
 
-// reachValueFailure returns a commit that has read key1 and key3, puts key1, and whose condition on key2 has failed.
+// reachValueFailure returns a commit that has read key1 and key3, puts key1 and key4, and whose condition on key2 has failed.
+// The prewrite of key4 is pending.
 func (h *harness) reachValueFailure() (*Txn, *result, Task) {
 	txn := h.begin(Options{})
 	h.read(txn, key1, &wire.Value{})
 	h.read(txn, key3, &wire.Value{})
-	require.NoError(h.t, h.put(txn, key1).PutIf(key2, nil, nil))
+	require.NoError(h.t, h.put(txn, key1, key4).PutIf(key2, nil, nil))
 	committed, task := h.commit(txn)
-	h.expectSent("prewrite@1", "prewrite@2")
+	h.lockPrimary(1)
+	h.expectSent("prewrite@2", "prewrite@4")
 	earlierTS := h.oracleTS
 	h.answer(newValueFailure(wire.ErrorCode_CONDITION_FAILED, key2), "prewrite@2")
-	for _, request := range h.expectSent("validate@1", "validate@3") {
+	for _, request := range h.expectSent("validate@1", "validate@4", "validate@3") {
 		require.Greater(h.t, request.GetValidate().CommitTs, earlierTS)
 	}
 	return txn, committed, task
@@ -35,18 +37,18 @@ func (h *harness) reachValueFailure() (*Txn, *result, Task) {
 func TestFailedConditionIsReportedOnceTheReadsAreValidated(t *testing.T) {
 	h := newHarness(t)
 	txn, committed, _ := h.reachValueFailure()
-	h.answer(preparedResponse, "prewrite@1")
-	h.answer(emptyResponse, "validate@1")
+	h.answer(preparedResponse, "prewrite@4")
+	h.answer(emptyResponse, "validate@1", "validate@4")
 	require.False(t, committed.isDone)
 	h.answer(emptyResponse, "validate@3")
 	h.expectSent("abort@1")
-	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@4")
 	committed.expect(ErrConditionFailed)
 	require.False(t, txn.IsRetryable())
 }
 
 func TestOtherFailuresPrecedeAFailedCondition(t *testing.T) {
-	for _, name := range []string{"prewrite@1", "validate@1", "validate@3"} {
+	for _, name := range []string{"prewrite@4", "validate@1", "validate@4", "validate@3"} {
 		for expected, response := range map[error]*wire.Response{ErrConflict: newConflict(key1), ErrUnavailable: newFailure(wire.ErrorCode_UNAVAILABLE)} {
 			h := newHarness(t)
 			txn, committed, _ := h.reachValueFailure()
@@ -63,23 +65,23 @@ func TestCancelledCommitReportsNoUnconfirmedCondition(t *testing.T) {
 	h := newHarness(t)
 	_, committed, task := h.reachValueFailure()
 	task.Cancel(context.Canceled)
-	h.expectNoPending("validate@1", "validate@3")
+	h.expectNoPending("validate@1", "validate@4", "validate@3")
 	committed.expect(context.Canceled)
 	h.expectSent("abort@1")
-	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@4")
 }
 
 func TestValidationThatSucceedsAfterCancelReportsNoCondition(t *testing.T) {
 	h := newHarness(t)
 	_, committed, task := h.reachValueFailure()
-	h.answer(emptyResponse, "validate@1")
+	h.answer(emptyResponse, "validate@1", "validate@4")
 	finishValidation := h.takePendingCallback("validate@3")
 	task.Cancel(context.Canceled)
 	h.loop.Advance(0) // Cancel takes effect on the loop.
 	finishValidation(emptyResponse)
 	committed.expect(context.Canceled)
 	h.expectSent("abort@1")
-	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@4")
 }
 
 func TestFailedConditionWithoutReadsNeedsNoValidation(t *testing.T) {
@@ -88,6 +90,7 @@ func TestFailedConditionWithoutReadsNeedsNoValidation(t *testing.T) {
 	require.NoError(t, txn.PutIf(key1, nil, nil))
 	require.NoError(t, txn.PutIf(key2, nil, nil))
 	committed, _ := h.commit(txn)
+	h.lockPrimary(1)
 	h.answer(newValueFailure(wire.ErrorCode_CONDITION_FAILED, key2), "prewrite@2")
 	h.answer(abortedResponse, "abort@1")
 	committed.expect(ErrConditionFailed)
@@ -106,6 +109,7 @@ func TestRefusedAddIsConfirmedAtAFreshTimestamp(t *testing.T) {
 		txn := h.begin(Options{Primary: key1, UsesRetry: true})
 		require.NoError(t, txn.Add(key2, 1))
 		committed, _ := h.commit(txn)
+		h.lockPrimary(1)
 		h.skipSent()
 		h.answer(newValueFailure(wire.ErrorCode_NOT_INTEGER, key2), "prewrite@2")
 		read := h.expectSent("read@2")[0].GetRead()
@@ -123,6 +127,7 @@ func TestDelegateValidatesTheReadsAfterAFailedCondition(t *testing.T) {
 	for expected, response := range map[error]*wire.Response{ErrConditionFailed: emptyResponse, ErrConflict: newConflict(key3)} {
 		d := startDelegation(t)
 		d.deliverRequest()
+		d.node.lockPrimary(1)
 		d.node.answer(newValueFailure(wire.ErrorCode_CONDITION_FAILED, key2), "prewrite@2")
 		d.node.answer(emptyResponse, "validate@1")
 		d.node.answer(response, "validate@3")

@@ -46,6 +46,8 @@ func TestRetryWaitsForAllOfItsSpans(t *testing.T) {
 	begun.expect()
 	h.read(second, key1, &wire.Value{Queued: true})
 	h.commit(h.put(second, key1, key2))
+	h.expectSent("inspectlock@1")
+	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@1")
 	for _, request := range h.expectSent("prewrite@1", "prewrite@2") {
 		require.Equal(t, priority, request.GetPrewrite().Priority)
 		require.False(t, request.GetPrewrite().FailFast)

@@ -11,14 +11,14 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// shardOutageRouter fails every call to shard 1 after a second.
+// shardOutageRouter fails every call to shard 1 that follows the probe, after a second.
 type shardOutageRouter struct {
 	coordinator.Router
 	loop eventloop.Loop
 }
 
 func (r shardOutageRouter) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
-	if request.Group != 1 {
+	if request.Group != 1 || request.GetInspectLock() != nil {
 		r.Router.Call(request, timeout, done)
 		return
 	}
@@ -36,9 +36,9 @@ func TestFailedCommitKeepsItsLocksUntilThePrimaryAnswers(t *testing.T) {
 		Begin(coordinator.Options{Primary: c.findKey(1)}, func(err error) { require.NoError(t, err) })
 	c.scheduler.Advance(time.Second)
 	require.NoError(t, txn.Put(c.findKey(1), nil))
-	require.NoError(t, txn.Put(c.findKey(2), nil))
+	require.NoError(t, txn.Put(c.findKey(2), make([]byte, 100<<10)), "a large commit prewrites in parallel")
 
-	c.dropsRequest = func(request *wire.Request) bool { return request.Group == 1 }
+	c.dropsRequest = func(request *wire.Request) bool { return request.Group == 1 && request.GetInspectLock() == nil }
 	var commitErr error
 	txn.Commit(func(err error) { commitErr = err })
 	c.scheduler.Advance(100 * time.Millisecond)

@@ -144,12 +144,16 @@ func TestCommitLocksNoSecondaryDuringASearchForThePrimarysLeader(t *testing.T) {
 
 // See journal/bug-failed-commit-locks-available-shards.md.
 func TestCommitThatIsFirstToMeetAnOutageLeavesNoLock(t *testing.T) {
-	o := preparePartialOutage(t)
-	primary, secondary := o.chooseCommitKeys()
-	require.NoError(t, o.readKey(primary))
-	txn := o.beginTxn()
-	o.stopNodes()
-	knownbug.Expect(t, o.failCommit(txn, primary, secondary))
+	for _, otherValueSize := range []int{0, 100 << 10} {
+		o := preparePartialOutage(t)
+		primary, secondary := o.chooseCommitKeys()
+		require.NoError(t, o.readKey(primary))
+		txn := o.beginTxn()
+		require.NoError(t, txn.Put(primary, nil))
+		require.NoError(t, txn.Put(slices.MinFunc(o.availableKeys, slices.Compare), make([]byte, otherValueSize)))
+		o.stopNodes()
+		require.NoError(t, o.failCommit(txn, primary, secondary), "with a value of %d bytes", otherValueSize)
+	}
 }
 
 // See journal/bug-timeout-per-unavailable-shard.md.

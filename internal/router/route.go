@@ -57,11 +57,6 @@ func (r *Router) IsUnreachable(group keyspace.GroupID) bool {
 	return route.isSearching && r.loop.Now()-route.awaitedSince >= r.getUnreachableDelay() && !r.mayAnswerBeInTransit(route)
 }
 
-// IsLeaderSuspected reports whether the leader of group is unknown, or the router is searching for another.
-func (r *Router) IsLeaderSuspected(group keyspace.GroupID) bool {
-	return int(group) < len(r.routes) && (r.routes[group].leader == "" || r.routes[group].isSearching)
-}
-
 // IsReachable reports whether a leader of group has answered, and the group has not become unreachable since.
 func (r *Router) IsReachable(group keyspace.GroupID) bool {
 	return int(group) < len(r.routes) && r.routes[group].latestAnsweredSend > 0 && !r.IsUnreachable(group)

@@ -33,11 +33,11 @@ func TestRoundTrips(t *testing.T) {
 		getBody           func(key string) []step
 	}{
 		{"one shard", 4, 6, func(key string) []step { return []step{newConditionalStep(history.Put, key)} }},
-		{"conditional writes", 4, 5, func(key string) []step { return addWrites(newConditionalStep(history.Put, key)) }},
-		{"one read", 6, 8, func(key string) []step { return addWrites(newAppendStep(key)) }},
-		{"validated read", 8, 10, func(key string) []step { return addWrites(newReadStep(key)) }},
-		{"scan and read", 8, 11, func(key string) []step { return addWrites(scan, newAppendStep(key)) }},
-		{"two reads", 8, 11, func(key string) []step { return addWrites(newAppendStep(key), newAppendStep(key+"/second")) }},
+		{"conditional writes", 6, 7, func(key string) []step { return addWrites(newConditionalStep(history.Put, key)) }},
+		{"one read", 8, 10, func(key string) []step { return addWrites(newAppendStep(key)) }},
+		{"validated read", 10, 12, func(key string) []step { return addWrites(newReadStep(key)) }},
+		{"scan and read", 10, 13, func(key string) []step { return addWrites(scan, newAppendStep(key)) }},
+		{"two reads", 10, 13, func(key string) []step { return addWrites(newAppendStep(key), newAppendStep(key+"/second")) }},
 	} {
 		require.InDelta(t, test.direct, float64(s.measureMedian(t, neverDelegate, test.getBody))/float64(roundTrip), 0.01, test.name)
 		require.InDelta(t, test.delegated, float64(s.measureMedian(t, alwaysDelegate, test.getBody))/float64(roundTrip), 0.01, test.name)
