@@ -45,6 +45,7 @@ type commit struct {
 
 	node            listNode[commit]
 	ttl             time.Duration
+	trackedAt       time.Duration
 	nextHeartbeatAt time.Duration
 	statusDueAt     time.Duration // Only in a Delegate. See failIfAborted.
 	onLockWait      func()        // Only in a Delegate. See callWithLockWaitReport.
@@ -373,6 +374,9 @@ func (m *commit) stop(state txnState, err error) {
 	}
 	if state == stateAborted && m.isRepeatable && m.done != nil {
 		m.txn.releaseInheritedReservations()
+	}
+	if m.done != nil {
+		m.observeUplink(err)
 	}
 	m.txn.releaseAll()
 	m.untrackCommit(m)

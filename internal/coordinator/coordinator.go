@@ -90,6 +90,7 @@ type Coordinator struct {
 	requestTimeout time.Duration
 	latestTS       keyspace.Timestamp // The highest timestamp obtained from the oracle.
 	commitLatency  time.Duration      // Moving average of the Commit request's round trip.
+	slowUplink     slowUplink
 
 	unusedTimestamps []unusedTimestamp // In order of arrival.
 

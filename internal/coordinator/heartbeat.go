@@ -9,7 +9,7 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// MaxAdaptiveTTL bounds the lock TTL of a commit without Options.LockTTL.
+// MaxAdaptiveTTL bounds the lock TTL of a commit without Options.LockTTL, except on a slowUplink.
 const MaxAdaptiveTTL = 2 * time.Second
 
 const (
@@ -45,13 +45,16 @@ func (m *commit) chooseTTL() time.Duration {
 		for _, scanned := range t.ranges {
 			ttl += time.Duration(scanned.keyCount) * ttlPerKey
 		}
-		return min(ttl, MaxAdaptiveTTL).Truncate(time.Millisecond)
+		if ttl = min(ttl, MaxAdaptiveTTL); m.isLarge() {
+			ttl = max(ttl, m.slowUplink.getMinTTL(m.loop.Now()))
+		}
+		return ttl.Truncate(time.Millisecond)
 	}
 }
 
 // trackCommit keeps the locks of m alive until untrackCommit.
 func (c *Coordinator) trackCommit(m *commit) {
-	m.ttl = m.chooseTTL()
+	m.ttl, m.trackedAt = m.chooseTTL(), c.loop.Now()
 	m.nextHeartbeatAt = c.loop.Now() + m.ttl/3
 	c.commits.pushBack(&m.node, m)
 }

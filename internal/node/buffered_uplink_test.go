@@ -11,7 +11,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // uplinkTimePerByte corresponds to 2 Mbit/s.
@@ -84,10 +83,5 @@ func TestCommitFinishesBehindItsOwnBufferedUpload(t *testing.T) {
 
 // The lock of the first prewrite waits 2.2 s for a heartbeat. See journal/bug-buffered-upload-expires-locks.md.
 func TestCommitFinishesBehindTwoBufferedUploads(t *testing.T) {
-	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{LockTTL: 20 * time.Second}, 550_000, 550_000))
-	violation := commitOverBufferedUplink(t, coordinator.Options{}, 550_000, 550_000)
-	if violation != nil {
-		require.ErrorIs(t, violation, coordinator.ErrTxnAborted)
-	}
-	knownbug.Expect(t, violation)
+	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{}, 550_000, 550_000))
 }
