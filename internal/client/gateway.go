@@ -19,6 +19,11 @@ func (c *Client) PingShard(ctx context.Context, shard keyspace.GroupID) error {
 	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().PingShard(shard, done) }))
 }
 
+// ConfirmShard implements coordinator.Coordinator.ConfirmShard.
+func (c *Client) ConfirmShard(ctx context.Context, shard keyspace.GroupID) error {
+	return c.fetch(ctx, fetchFunc(func(done func(error)) { c.chooseCoordinator().ConfirmShard(shard, done) }))
+}
+
 // FindBlockingLock implements coordinator.Coordinator.FindBlockingLock.
 func (c *Client) FindBlockingLock(ctx context.Context, shard keyspace.GroupID, startTS keyspace.Timestamp, access coordinator.KeyAccess) (*coordinator.Lock, error) {
 	var result *coordinator.Lock

@@ -46,8 +46,9 @@ type callGate struct {
 
 // shardPing is shared by the calls for one shard.
 type shardPing struct {
-	deadline time.Time // Until which calls wait for the answer.
-	done     chan struct{}
+	startedAt time.Time
+	deadline  time.Time // Until which calls wait for the answer.
+	done      chan struct{}
 	// These may be read once done is closed.
 	endedAt    time.Time
 	isAnswered bool
@@ -64,8 +65,9 @@ func newCallGate(b *budgets) *callGate {
 
 // checkedCluster is implemented by client.Client.
 type checkedCluster interface {
-	shardPinger
 	lockFinder
+	ShardCount() int
+	ConfirmShard(ctx context.Context, shard keyspace.GroupID) error
 }
 
 // gatePermit covers one call and its part of budgets.work: by a check, or else by callGate.uncheckedCalls and callGate.unchecked.
@@ -111,14 +113,14 @@ func (p *gatePermit) admitRequest(ctx context.Context, cost int64) error {
 	if p.tryCountCall() && (cost <= inlineSize || p.tryGrow(cost, cost)) {
 		return nil
 	}
-	if err := p.checkShards(); err != nil {
+	if err := p.gate.confirmShards(p.cluster, p.listShards()); err != nil {
 		return err
 	}
 	return p.checkLocks(ctx)
 }
 
 // runWithShardChecks runs call, which admitRequest has admitted. Unless it holds a slot, it is canceled as soon as a later check
-// of its shards fails: a ping's answer may precede an outage, or come from a leader that has already lost its majority.
+// of its shards fails: a ping's answer may precede an outage.
 func (p *gatePermit) runWithShardChecks(ctx context.Context, call func(context.Context) error) error {
 	if p.isCounted || p.queuedSpans != nil {
 		return call(ctx)
@@ -220,10 +222,27 @@ func (p *gatePermit) checkShards() error {
 	return p.gate.checkShards(p.cluster, p.listShards(), availabilityTimeout)
 }
 
-func (g *callGate) checkShards(cluster shardPinger, shards []keyspace.GroupID, maxAnswerAge time.Duration) error {
+func (g *callGate) checkShards(cluster checkedCluster, shards []keyspace.GroupID, maxAnswerAge time.Duration) error {
+	return g.waitForPings(cluster, shards, func(ping *shardPing) bool { return time.Since(ping.endedAt) < maxAnswerAge })
+}
+
+// confirmShards is checkShards with pings that start after this call, so it admits nothing once an outage has begun.
+// A Commit needs that, because a cancellation after its admission could abort its transaction.
+func (g *callGate) confirmShards(cluster checkedCluster, shards []keyspace.GroupID) error {
+	arrivedAt := time.Now()
+	isLater := func(ping *shardPing) bool { return !ping.startedAt.Before(arrivedAt) }
+	// The first round fails at once for a known outage, and otherwise outlasts every earlier ping.
+	if err := g.checkShards(cluster, shards, availabilityTimeout); err != nil {
+		return err
+	}
+	return g.waitForPings(cluster, shards, isLater)
+}
+
+// waitForPings fails unless each of shards answers a ping, or has answered one that isRecent accepts.
+func (g *callGate) waitForPings(cluster checkedCluster, shards []keyspace.GroupID, isRecent func(*shardPing) bool) error {
 	pings := map[keyspace.GroupID]*shardPing{}
 	for _, shard := range shards {
-		pings[shard] = g.getOrStartPing(cluster, shard, maxAnswerAge)
+		pings[shard] = g.getOrStartPing(cluster, shard, isRecent)
 	}
 	for shard, ping := range pings {
 		select {
@@ -248,16 +267,16 @@ func (p *gatePermit) checkLocks(ctx context.Context) error {
 	return err
 }
 
-// getOrStartPing returns a ping that is in flight or was answered within maxAnswerAge.
-func (g *callGate) getOrStartPing(cluster shardPinger, shard keyspace.GroupID, maxAnswerAge time.Duration) *shardPing {
+// getOrStartPing returns a ping that is in flight or is answered and passes isRecent.
+func (g *callGate) getOrStartPing(cluster checkedCluster, shard keyspace.GroupID, isRecent func(*shardPing) bool) *shardPing {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	ping := &shardPing{deadline: time.Now().Add(availabilityTimeout), done: make(chan struct{})}
+	ping := &shardPing{startedAt: time.Now(), deadline: time.Now().Add(availabilityTimeout), done: make(chan struct{})}
 	switch previous := g.pings[shard]; {
 	case previous == nil:
 	case !previous.isDone():
 		return previous
-	case previous.isAnswered && time.Since(previous.endedAt) < maxAnswerAge:
+	case previous.isAnswered && isRecent(previous):
 		return previous
 	case !previous.isAnswered && time.Since(previous.endedAt) < availabilityTimeout:
 		ping.deadline = time.Now().Add(repeatedPingTimeout)
@@ -265,7 +284,7 @@ func (g *callGate) getOrStartPing(cluster shardPinger, shard keyspace.GroupID, m
 	g.pings[shard] = ping
 	go func() { // It ends with the ping's own timeout, or with the client.
 		defer close(ping.done)
-		ping.isAnswered = cluster.PingShard(context.Background(), shard) == nil
+		ping.isAnswered = cluster.ConfirmShard(context.Background(), shard) == nil
 		ping.endedAt = time.Now()
 	}()
 	return ping

@@ -19,6 +19,10 @@ import (
 // unlockedCluster is a failingCluster without locks.
 type unlockedCluster struct{ failingCluster }
 
+func (c *unlockedCluster) ConfirmShard(ctx context.Context, shard keyspace.GroupID) error {
+	return c.PingShard(ctx, shard)
+}
+
 func (*unlockedCluster) FindBlockingLock(context.Context, keyspace.GroupID, keyspace.Timestamp, coordinator.KeyAccess) (*coordinator.Lock, error) {
 	return nil, nil //nolint:nilnil // Nil means no lock.
 }

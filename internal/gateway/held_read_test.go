@@ -14,7 +14,7 @@ import (
 
 // expiringLockCluster is a failingCluster whose keys have a lasting lock until unlockAt.
 type expiringLockCluster struct {
-	failingCluster
+	unlockedCluster
 	unlockAt time.Time
 }
 

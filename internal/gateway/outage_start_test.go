@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"sync"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 func TestScansAtTheStartOfAnOutageDelayNoOtherRead(t *testing.T) {
@@ -76,11 +74,7 @@ func TestCommitsAtTheStartOfAnOutageHoldAPartOfTheBudget(t *testing.T) {
 		for admittedSize < b.workSize && newCommitPermit().admitRequest(t.Context(), cost) == nil {
 			admittedSize += cost
 		}
-		var violation error
-		if admittedSize > b.workSize/uncheckedDivisor {
-			violation = fmt.Errorf("commits for an unavailable shard hold %d of %d bytes", admittedSize, b.workSize)
-		}
-		knownbug.Expect(t, violation)
+		require.LessOrEqual(t, admittedSize, b.workSize/uncheckedDivisor)
 	})
 }
 
@@ -90,7 +84,7 @@ type stalledCluster struct {
 	resumed chan struct{}
 }
 
-func (c *stalledCluster) PingShard(context.Context, keyspace.GroupID) error {
+func (c *stalledCluster) ConfirmShard(context.Context, keyspace.GroupID) error {
 	<-c.resumed
 	return nil
 }
