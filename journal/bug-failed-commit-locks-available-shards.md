@@ -1,21 +1,29 @@
-# A failed commit keeps its locks on available shards (open)
+# A failed commit kept its locks on available shards
 
 **Found by** the developers, as [a cost of a fix](bug-wire-client-splits-outcome.md).
 
-**How it shows.** With 2 of 5 nodes stopped, a commit whose primary key is on an unavailable shard fails. A read of its other key, on an available shard, still waits 20 s later.
+**How it showed.** With 2 of 5 nodes stopped, a commit whose primary key was on an unavailable shard failed. A read of its other key, on an available shard, still waited 20 s later.
 
-**Cause.** A secondary follows only the primary's decision. It cannot check a coordinator's promise to send no `Commit`.
+**Cause.** All prewrites went out in parallel, and a secondary follows only the primary's decision. It cannot check a coordinator's promise to send no `Commit`, so a live coordinator may not roll it back either.
 
-**Why no complete fix exists.** Take two runs in which the primary's shard fails after all prewrites. In one it has applied `Commit`, in the other not, and the coordinator gets no answer.
-The secondary has received the same messages in both, so removing its lock would split the first transaction. Only a second authority over the outcome could tell them apart.
+**Fix.** No secondary is prewritten before the primary's shard has answered in this commit. A commit locks the primary alone first. Two kinds send an `InspectLock` instead, which a majority confirms, and then prewrite in parallel:
+one above 64 KiB, to keep [its own order](bug-buffered-upload-expires-locks.md), and one that has waited for a contended key. The order of prewrites is no safety rule.
+The first fix, which locked the primary first only while the router suspected its leader, is deleted.
 
-**Narrowed.** A commit waited for the primary's shard only once that had been unreachable for a second. It now locks the primary alone first as soon as the router suspects its leader:
-at a closed connection or a redirect, or after 100 to 800 ms without an answer. The order of prewrites is no safety rule, and the gateway's commits already use this one.
-A commit above 64 KiB keeps [its own order](bug-buffered-upload-expires-locks.md).
+**Failed attempt.** With the primary first in commits that hold contended keys too, `TestTransactionsOfSeveralContendedKeysKeepUpWithSlowSyncs` failed 12 and 16 calls: the keys waited for one more sync.
+A probe in every commit passed that test, but adds a request to each. Its throughput was 10,380 and 12,048 txn/s, against 9,847 and 13,113 for the chosen design and 12,090 and 13,458 without a fix.
 
-**Cost.** One more replication round for a commit that starts during such a search.
+**Cost.** Two more round trips in each commit of several shards, and for most one more sync. Three alternating runs of `benchmarks/measure.sh jobqueue --duration 8s` on 3 + 1 CPUs of a busy machine:
 
-**Not built.** Always locking the primary first would also cover a client that has not yet noticed the outage. It costs every commit a round, and leaves the case above.
+| | before | after |
+| --- | --- | --- |
+| txn/s | 11,552, 12,217, 10,656 | 11,984, 11,848, 10,084 |
+| p50 in ms | 18.7, 17.4, 20.5 | 18.9, 19.1, 22.3 |
+| p50 with `--workers 1` | 1.5, 1.4, 2.0 | 2.2, 2.1, 2.5 |
 
-**Tests.** `TestFailedCommitLeavesNoLockOnAnAvailableShard` and `TestCommitLocksNoSecondaryDuringASearchForThePrimarysLeader` found the key locked before the change.
-`TestCommitThatIsFirstToMeetAnOutageLeavesNoLock` is an expected failure.
+**What no fix can cover.** Take two runs in which the primary's shard fails after all prewrites. In one it has applied `Commit`, in the other not, and the coordinator gets no answer.
+The secondary has received the same messages in both, so removing its lock would split the first transaction. A commit that is in progress when the outage begins therefore keeps its locks, as P5 allows.
+So does one that a node of the previous release runs as a delegate.
+
+**Tests.** `TestCommitThatIsFirstToMeetAnOutageLeavesNoLock` was the expected failure, and now also has a large commit. `prewrite_order_test.go` has the order of requests, and `TestRoundTrips` the cost.
+About 30 scripted tests of the coordinator now answer the primary's prewrite first. `TestFailedCommitKeepsItsLocksUntilThePrimaryAnswers` needs a large value to lock its secondary.

@@ -11,7 +11,9 @@ The call then waits like one that arrived during the outage, so an election does
 
 **Cost.** The budget can still be full for about 1.5 s. A shard gets up to four pings per second from a gateway with such calls, and a ping that takes over a second repeats their attempts.
 
-**Not covered.** An admitted `Commit` keeps its memory until it ends. It cannot release its request and continue later, and canceling it would abort a transaction that outlasts an election today.
+**Commits.** An admitted `Commit` keeps its memory until it ends: canceling it would abort a transaction that outlasts an election. So it must not be admitted once the outage has begun. A request that needs a check now waits for
+a ping that starts after its arrival, and calls still share those pings. A leader answers a plain `Ping` until it notices the loss of its majority, so the gate asks a shard with an `InspectLock`, which a majority confirms.
+That costs such a request two to four round trips, and its memory for up to a second at the start of an outage. Commits that are in progress at that moment keep theirs until they time out.
 
 **Tests.** `TestScansAtTheStartOfAnOutageDelayNoOtherRead`, whose mock scan now ends with its context like a real one, and `TestCheckedReadIsRepeatedAfterAnElection`. Both failed before the fix.
-`TestCommitsAtTheStartOfAnOutageHoldAPartOfTheBudget` is an expected failure.
+So did `TestCommitsAtTheStartOfAnOutageHoldAPartOfTheBudget`. `TestLeaderWithoutAMajorityAnswersAPingButConfirmsNoShard` covers the confirmation.

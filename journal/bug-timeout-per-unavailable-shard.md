@@ -13,5 +13,7 @@
 **Cost.** One ping per related shard and outage. Shards that depend on other failed nodes can still cost another timeout.
 
 **Open for other calls.** Each read waits its own 5 s, also for a shard that is known to be down. A shorter wait would fail calls that succeed today because their shard returns in time, and a plain read, unlike a worker, has no other key to turn to.
+Take two runs that are equal until the second read has waited for some time below 5 s. In one the nodes stay down, and in the other they return then. A client cannot tell them apart, so any rule that fails the first read
+sooner also fails the second, whose shard is available within the timeout. A caller that prefers the early failure has its context's deadline.
 
 **Tests.** `TestWorkerFindsAllShardsOfAnOutageWithItsFirstFailure` failed before the fix. `TestClientWaitsOneTimeoutForAllShardsOfAnOutage` has the reads, and is an expected failure.

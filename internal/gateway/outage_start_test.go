@@ -58,7 +58,7 @@ func TestScansAtTheStartOfAnOutageDelayNoOtherRead(t *testing.T) {
 	})
 }
 
-// An admitted Commit keeps its memory until it ends. See journal/bug-scans-at-the-start-of-an-outage-fill-the-gateway.md.
+// An admitted Commit keeps its memory until it ends, so none may pass the check. See journal/bug-scans-at-the-start-of-an-outage-fill-the-gateway.md.
 func TestCommitsAtTheStartOfAnOutageHoldAPartOfTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(coordinator.RequestTimeout)

@@ -10,7 +10,7 @@ import (
 	"github.com/primakv/primakv/test/knownbug"
 )
 
-// A commit has locked its primary and waits for another key, when its process pauses. See journal/review-of-replaced-tests.md.
+// A commit has locked its primary and waits for another key, when its process pauses. See journal/bug-late-heartbeat-aborts-a-live-commit.md.
 func TestLateHeartbeatAbortsNoLiveCommit(t *testing.T) {
 	commitAcrossPause := func(pause time.Duration) (err error) {
 		s, primary, counter := startContentionCluster(t), []byte("job"), []byte("counter")
