@@ -36,8 +36,8 @@ func WithPrimary(key []byte) TxnOption {
 }
 
 // WithLockTTL sets how long the transaction's locks outlive a client that stopped in the middle of
-// a commit, up to MaxLockTTL. The default, selected by 0, is tens of milliseconds, more under load,
-// and 10 seconds for Prepare.
+// a commit, up to MaxLockTTL. The default, selected by 0, is tens of milliseconds, more under load
+// or on a slow uplink, and 10 seconds for Prepare.
 func WithLockTTL(ttl time.Duration) TxnOption {
 	return func(options *txnOptions) { options.LockTTL = ttl }
 }
