@@ -14,3 +14,32 @@ A fence or another shard's records detect the copy where they exist. A restart m
 
 **Partly applied transactions** after an accepted loss cannot be completed, because the writes were only in the lost entries. They cannot be undone on the other shards either, where later
 transactions may have read them. They are [listed](bug-partial-transactions-go-unlisted.md) instead.
+
+## After a reboot (fixed)
+
+A reviewer (a model) objected that the argument needs every marker to be gone, and that only single nodes kept one [that outlasts a reboot](bug-stale-single-node-after-reboot.md).
+On three processes whose runtime directory was deleted, with one copy and one empty disk, `get` returned the old value.
+
+A replicated node now keeps a **commit marker** in `/var/tmp`: for each group, an entry that is committed and durable on that node. A start behind it makes the replica
+[stale until it is trusted](bug-marker-forgets-a-stale-disk.md). The same run now waits, as does one with two copies, and serves after `recover --accept-data-loss`, also after another reboot. With both disks intact it returns the new value.
+
+| rejected, by reasoning | why |
+| --- | --- |
+| Saving the restart marker itself | Its entries may be uncommitted, and fall. A saved value that lags would refute intact disks after a power loss. |
+| The end of the log, as for a single node | It belongs to the node, so a second reboot could not tell which groups have caught up since. |
+| A sync before each acknowledgement | Each commit would wait for the system disk. |
+
+**Cost.** One background sync a second while a node commits, and a file of 20 bytes per group that outlasts its cluster. A deliberate restore of two directories needs `recover` also after a reboot.
+
+**What remains** is the case of the proof: a machine that is restored as a whole, or a new one. The marker also misses a copy that lacks only the last 0.2 s before the end of the process, or 1.2 s before a power loss or a kill.
+
+**Tests.** `TestTwoLostDisksDoNotResumeWithoutTheirWritesAfterAReboot` and `TestCommitMarkerRevealsOnlyAStaleDirectoryAfterAReboot`. A quarter of the simulator's crashes keep only this marker.
+
+## A rule without evidence (tried, not shipped)
+
+One case of the proof can be closed without a marker: a quorum could refuse an empty voter unless all but one of the voters are trusted. That is one term in `tally.isWon`.
+With it, the case of one copy and one empty disk waited. The case of two copies still lost the write, as the proof requires.
+
+The rule also stops the other run of the proof. The model needed an operator after two steps, a restart of one node and the loss of another's disk, and 19 scripted tests of `internal/multiraft` failed, among them
+`TestRestartOfAllNodesToleratesOneLostDisk`. So it withdraws the promise that a group resumes after a power loss with one empty disk, which is within the fault model, to cover a part of two overlapping losses, which are not.
+That is a choice between two promises, and no impossibility.

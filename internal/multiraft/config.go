@@ -31,6 +31,8 @@ type Config struct {
 	IsFrozen        bool            // The host starts as after Host.Freeze.
 	// SecondMarker is written like Marker, but read only if the cluster is unreplicated. It may be nil.
 	SecondMarker recovery.Marker
+	// CommitMarker has a slot for each group, or is nil. It reveals a stale replicated disk where Marker has been lost.
+	CommitMarker recovery.CommitMarker
 	// IsCampaignDeferred reports whether the replica of a group must not start an election yet. It is called on all loops, and may be nil.
 	IsCampaignDeferred func(keyspace.GroupID) bool
 	// Continuity reports the interruptions of the process. If it is nil, there are none.

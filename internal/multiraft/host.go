@@ -66,6 +66,9 @@ func Open(config Config, clusterMap *wire.ClusterMap) (*Host, error) {
 			config.NodeID, len(config.Loops), keyspace.MaxNodeID)
 	}
 	config = config.withDefaults()
+	if config.Marker == nil {
+		config.Marker = make(recovery.Marker, len(clusterMap.Groups)) // It holds the evidence of CommitMarker and of Log.
+	}
 	topology := newTopology(clusterMap)
 	stores, lastSpace, err := loadStores(&config, topology)
 	if err == nil && !topology.isReplicated {

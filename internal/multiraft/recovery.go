@@ -34,7 +34,7 @@ func (w *worker) startReplica(s *store) *replica {
 
 func (s *store) getBallot() recovery.Ballot { return recovery.MakeBallot(s.term, s.vote != 0) }
 
-// markStaleGroups must precede the start of replicated stores. A disk that is behind the marker stays stale until its replica is
+// markStaleGroups must precede the start of replicated stores. A disk that is behind a marker stays stale until its replica is
 // trusted: a delayed append can return its entries and its term, but not its vote.
 func markStaleGroups(config *Config, stores []*store) {
 	marker, lastEntries := config.Marker, map[keyspace.GroupID]recovery.Position{}
@@ -45,8 +45,10 @@ func markStaleGroups(config *Config, stores []*store) {
 		}
 	}
 	for group := range keyspace.GroupID(len(marker)) {
-		if entry := marker.GetDurableEntry(group); lastEntries[group].IsBefore(entry) {
-			marker.MarkStale(group, keyspace.GetGeneration(entry.Term))
+		for _, entry := range []recovery.Position{marker.GetDurableEntry(group), config.CommitMarker.GetEntry(group)} {
+			if lastEntries[group].IsBefore(entry) {
+				marker.MarkStale(group, keyspace.GetGeneration(entry.Term))
+			}
 		}
 	}
 }
@@ -61,6 +63,22 @@ func (r *replica) markDurable(last recovery.Position, ballot recovery.Ballot) {
 	}
 	if marked := config.Marker.GetDurableBallot(r.group); marked < ballot || isTrusted && marked != ballot {
 		config.Marker.SetDurableBallot(r.group, ballot)
+	}
+}
+
+// tickCommitMarker lowers the marker only for a trusted replica that lacks its entry, whose group has lost that entry.
+func (r *replica) tickCommitMarker() {
+	marker := r.worker.config.CommitMarker
+	if marker == nil || r.isMarkingCommit {
+		return
+	}
+	marked, committed := marker.GetEntry(r.group), r.store.getCommitted()
+	if marked.IsBefore(committed) || r.recovery.IsTrusted() && r.store.getLast().IsBefore(marked) {
+		r.isMarkingCommit = true
+		r.runWhenDurable(func() {
+			r.isMarkingCommit = false
+			marker.SetEntry(r.group, committed)
+		})
 	}
 }
 

@@ -50,6 +50,8 @@ type replica struct {
 	voteWrite *syncBatch
 	// votedRunID is the run ID in the last vote request that the replica has granted, or 0.
 	votedRunID uint64
+	// isMarkingCommit means that tickCommitMarker waits for a sync.
+	isMarkingCommit bool
 
 	role       raft.StateType // As of the last Ready.
 	leaderID   uint64         // The presumed leader, or 0.
@@ -129,6 +131,7 @@ func (r *replica) tick() {
 	r.releaseFinishedApplyReservation()
 	r.resumeApplying()
 	r.recordTickCommit()
+	r.tickCommitMarker()
 	r.tickOutage()
 	r.releasePings()
 	if r.leadership != nil {

@@ -52,6 +52,8 @@ type Config struct {
 	OpenMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker
 	// OpenSecondMarker is OpenMarker for multiraft.Config.SecondMarker. It is called only in a cluster that can never have another node.
 	OpenSecondMarker func(clusterID string, nodeID uint32, groupCount int) recovery.Marker
+	// OpenCommitMarker is OpenMarker for multiraft.Config.CommitMarker. It is called only in a replicated cluster.
+	OpenCommitMarker func(clusterID string, nodeID uint32, groupCount int) recovery.CommitMarker
 	// VerifyOnlyCopy follows OpenSecondMarker, before anything is appended to Log. Its error ends the start. It may be nil.
 	VerifyOnlyCopy func(clusterID string, nodeID uint32) error
 	// OnFailure reports that the node cannot continue: its replicas did not open after it joined a

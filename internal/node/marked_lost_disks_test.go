@@ -13,15 +13,31 @@ import (
 
 // Like TestTwoLostDisksDoNotResumeWithoutTheirWrites, but each node keeps its restart marker, which proves its copy stale.
 func TestTwoLostDisksWithMarkersDoNotResumeWithoutTheirWrites(t *testing.T) {
+	checkTwoMarkedDisks(t, 0, func() Config {
+		markers := map[uint32]recovery.Marker{1: make(recovery.Marker, 2), 2: make(recovery.Marker, 2), 3: make(recovery.Marker, 2)}
+		return Config{OpenMarker: func(_ string, nodeID uint32, _ int) recovery.Marker { return markers[nodeID] }}
+	})
+}
+
+// Each node keeps only its commit marker, which lags by two heartbeats.
+func TestTwoLostDisksDoNotResumeWithoutTheirWritesAfterAReboot(t *testing.T) {
+	checkTwoMarkedDisks(t, 250*time.Millisecond, func() Config {
+		markers := map[uint32]recovery.CommitMarker{1: make(recovery.CommitMarker, 2), 2: make(recovery.CommitMarker, 2), 3: make(recovery.CommitMarker, 2)}
+		return Config{OpenCommitMarker: func(_ string, nodeID uint32, _ int) recovery.CommitMarker { return markers[nodeID] }}
+	})
+}
+
+// checkTwoMarkedDisks loses the disks of nodes 2 and 3 at stopDelay after a write.
+func checkTwoMarkedDisks(t *testing.T, stopDelay time.Duration, makeConfig func() Config) {
 	for copyCount := 1; copyCount <= 2; copyCount++ {
 		t.Run(fmt.Sprint("copies=", copyCount), func(t *testing.T) {
-			markers := map[uint32]recovery.Marker{1: make(recovery.Marker, 2), 2: make(recovery.Marker, 2), 3: make(recovery.Marker, 2)}
-			c := startCluster(t, 3, 1, Config{OpenMarker: func(_ string, nodeID uint32, _ int) recovery.Marker { return markers[nodeID] }})
+			c := startCluster(t, 3, 1, makeConfig())
 			c.writeValue("old")
 			c.scheduler.Advance(time.Second)
 			c.stopNode(1)
 			copies := map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
 			c.writeValue("new")
+			c.scheduler.Advance(stopDelay)
 			c.stopNode(2)
 			c.stopNode(3)
 			c.restartNode(1)

@@ -169,6 +169,10 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 	if n.config.OpenSecondMarker != nil && record.ClusterMap.ReplicationFactor == 1 {
 		secondMarker = n.config.OpenSecondMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))
 	}
+	var commitMarker recovery.CommitMarker
+	if n.config.OpenCommitMarker != nil && record.ClusterMap.ReplicationFactor != 1 {
+		commitMarker = n.config.OpenCommitMarker(record.ClusterMap.ClusterId, record.NodeId, len(record.ClusterMap.Groups))
+	}
 	if n.config.VerifyOnlyCopy != nil && record.ClusterMap.ReplicationFactor == 1 {
 		if err := n.config.VerifyOnlyCopy(record.ClusterMap.ClusterId, record.NodeId); err != nil {
 			return err
@@ -178,7 +182,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 		NodeID: record.NodeId, Loops: n.config.Loops, Log: n.config.Log, Engine: n.config.Engine, Sender: n.config.Sender,
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
-		IsCampaignDeferred: n.isCampaignDeferred, SecondMarker: secondMarker, LockMemoryLimit: n.config.ShardMemoryLimit,
+		IsCampaignDeferred: n.isCampaignDeferred, SecondMarker: secondMarker, CommitMarker: commitMarker, LockMemoryLimit: n.config.ShardMemoryLimit,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,

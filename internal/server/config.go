@@ -34,7 +34,7 @@ type Config struct {
 	// SecondRuntimeDirectory holds another restart marker of a cluster's only node, unless it contains RuntimeDirectory
 	// or either is empty. It reveals a stale copy that RuntimeDirectory was restored with.
 	SecondRuntimeDirectory string
-	// PersistentMarkerDirectory holds a marker of a cluster's only node that outlasts a reboot, unless it or RuntimeDirectory is empty.
+	// PersistentMarkerDirectory holds a marker that outlasts a reboot, unless it or RuntimeDirectory is empty.
 	PersistentMarkerDirectory string
 
 	// MemoryLimit is the budget of the process in bytes. Zero selects GetDefaultMemoryLimit. It covers

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,47 +23,57 @@ const (
 	DefaultPersistentMarkerDirectory = "/var/tmp"
 
 	persistentMarkerFormatVersion = 1
-	persistentMarkerSize          = 8 + 4 // Position, checksum.
+	checksumSize                  = 4
+	persistentMarkerSize          = 8 + checksumSize // That of a cluster's only node.
 	persistentMarkerInterval      = time.Second
 )
 
-// persistentMarker is a locked file that outlasts a reboot, with a position up to which the log of a cluster's only node has been
-// durable. The end of a log never returns below such a position, wherever its directory moves, so the marker refuses no current directory.
+// persistentMarker is a locked file that outlasts a reboot. It is written in the background, so that no commit waits for a
+// second disk, and therefore holds only positions below which an intact log never returns.
 type persistentMarker struct {
-	file     *os.File
-	position wal.Position // Owned by runWriter once that has started.
+	file    *os.File
+	content []byte // Owned by runWriter once that has started.
 
 	stopRequested, stopped chan struct{}
 }
 
-// verifyPersistentMarker implements node.Config.VerifyOnlyCopy. A node without that marker is as safe as on a new
-// machine, so only a stale directory stops it.
-func (s *Server) verifyPersistentMarker(clusterID string, nodeID uint32) error {
-	if s.config.RuntimeDirectory == "" || s.config.PersistentMarkerDirectory == "" {
+// verifyPersistentMarker implements node.Config.VerifyOnlyCopy with a position up to which the log has been durable. The end of
+// a log never returns below such a position, wherever its directory moves, so the marker refuses no current directory.
+func (s *Server) verifyPersistentMarker(clusterID string, nodeID uint32) (err error) {
+	marker := s.openPersistentMarker(clusterID, nodeID, "persistent", persistentMarkerSize)
+	if marker == nil {
 		return nil
 	}
-	warn := func(err error) {
-		s.config.Logger.Warn("cannot use the persistent restart marker, which reveals a stale data directory after a reboot", "error", err)
+	var position uint64
+	decodeMarkerSlot(marker.content, &position)
+	log := s.store.log
+	if end := log.End(); end < wal.Position(position) {
+		err = fmt.Errorf("%w: its log ends at position %d, but has reached %d", multiraft.ErrLostEntries, end, position)
 	}
-	name, err := s.formatSharedMarkerName(persistentMarkerFormatVersion, clusterID, nodeID)
-	var marker *persistentMarker
-	if err == nil {
-		marker, err = openPersistentMarker(getMarkerDirectory(s.config.PersistentMarkerDirectory), name+"-persistent")
-	}
-	if err != nil {
-		warn(err)
-		return nil
-	}
-	if end := s.store.log.End(); end < marker.position {
-		err = fmt.Errorf("%w: its log ends at position %d, but has reached %d", multiraft.ErrLostEntries, end, marker.position)
-	}
-	s.persistentMarker.Store(marker)
-	go marker.runWriter(s.store.log, warn)
+	s.startMarkerWriter(marker, func() []byte { return appendMarkerSlot(nil, max(position, uint64(log.GetDurableEnd()))) })
 	return err
 }
 
-// openPersistentMarker takes a new or damaged file for the position 0.
-func openPersistentMarker(directory, name string) (*persistentMarker, error) {
+// openPersistentMarker reads up to size bytes. It returns nil after a failure, since a node without that marker is as safe as on a new machine.
+func (s *Server) openPersistentMarker(clusterID string, nodeID uint32, suffix string, size int) (marker *persistentMarker) {
+	if s.config.RuntimeDirectory == "" || s.config.PersistentMarkerDirectory == "" {
+		return nil
+	}
+	name, err := s.formatSharedMarkerName(persistentMarkerFormatVersion, clusterID, nodeID)
+	if err == nil {
+		marker, err = openPersistentMarkerFile(getMarkerDirectory(s.config.PersistentMarkerDirectory), name+"-"+suffix, size)
+	}
+	if err != nil {
+		s.logPersistentMarkerFailure(err)
+	}
+	return marker
+}
+
+func (s *Server) logPersistentMarkerFailure(err error) {
+	s.config.Logger.Warn("cannot use the persistent restart marker, which reveals a stale data directory after a reboot", "error", err)
+}
+
+func openPersistentMarkerFile(directory, name string, size int) (*persistentMarker, error) {
 	if err := makePrivateDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -73,19 +84,40 @@ func openPersistentMarker(directory, name string) (*persistentMarker, error) {
 	if err := lockFile(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", file.Name(), err), file.Close())
 	}
-	content, err := io.ReadAll(io.LimitReader(file, persistentMarkerSize))
+	content, err := io.ReadAll(io.LimitReader(file, int64(size)))
 	if err := errors.Join(err, durable.SyncDirectory(vfs.Default, directory), durable.SyncDirectory(vfs.Default, filepath.Dir(directory))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	marker := &persistentMarker{file: file, stopRequested: make(chan struct{}), stopped: make(chan struct{})}
-	if len(content) == persistentMarkerSize && binary.LittleEndian.Uint32(content[8:]) == crc32.ChecksumIEEE(content[:8]) {
-		marker.position = wal.Position(binary.LittleEndian.Uint64(content))
-	}
-	return marker, nil
+	return &persistentMarker{file: file, content: content, stopRequested: make(chan struct{}), stopped: make(chan struct{})}, nil
 }
 
-// runWriter raises the position in the background, so that no commit waits for a second disk. It ends at the first failure.
-func (m *persistentMarker) runWriter(log *wal.FileLog, onFailure func(error)) {
+// appendMarkerSlot appends values and their checksum to content.
+func appendMarkerSlot(content []byte, values ...uint64) []byte {
+	start := len(content)
+	for _, value := range values {
+		content = binary.LittleEndian.AppendUint64(content, value)
+	}
+	return binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content[start:]))
+}
+
+// decodeMarkerSlot reads the slot at the start of content. It leaves values unchanged if that is missing or damaged.
+func decodeMarkerSlot(content []byte, values ...*uint64) {
+	size := 8 * len(values)
+	if len(content) >= size+checksumSize && binary.LittleEndian.Uint32(content[size:]) == crc32.ChecksumIEEE(content[:size]) {
+		for index, value := range values {
+			*value = binary.LittleEndian.Uint64(content[8*index:])
+		}
+	}
+}
+
+// startMarkerWriter must follow a successful openPersistentMarker. encode returns the current content, on another goroutine.
+func (s *Server) startMarkerWriter(marker *persistentMarker, encode func() []byte) {
+	s.persistentMarker.Store(marker)
+	go marker.runWriter(encode, s.logPersistentMarkerFailure)
+}
+
+// runWriter ends at the first failure.
+func (m *persistentMarker) runWriter(encode func() []byte, onFailure func(error)) {
 	defer close(m.stopped)
 	ticker := time.NewTicker(persistentMarkerInterval)
 	defer ticker.Stop()
@@ -95,26 +127,25 @@ func (m *persistentMarker) runWriter(log *wal.FileLog, onFailure func(error)) {
 		case <-m.stopRequested:
 			isFinal = true
 		}
-		if err := m.raisePosition(log.GetDurableEnd()); err != nil {
+		if err := m.writeContent(encode()); err != nil {
 			onFailure(err)
 			return
 		}
 	}
 }
 
-func (m *persistentMarker) raisePosition(position wal.Position) error {
-	if position <= m.position {
+func (m *persistentMarker) writeContent(content []byte) error {
+	if bytes.Equal(content, m.content) {
 		return nil
 	}
-	m.position = position
-	content := binary.LittleEndian.AppendUint64(nil, uint64(position))
-	if _, err := m.file.WriteAt(binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), 0); err != nil {
+	m.content = content
+	if _, err := m.file.WriteAt(content, 0); err != nil {
 		return err
 	}
 	return m.file.Sync()
 }
 
-// close stores the last position. m may be nil.
+// close stores the last content. m may be nil.
 func (m *persistentMarker) close() error {
 	if m == nil {
 		return nil

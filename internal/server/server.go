@@ -164,6 +164,7 @@ func (s *Server) startNode() error {
 		Continuity:          monitor,
 		OpenMarker:          s.openMarker,
 		OpenSecondMarker:    s.openSecondMarker,
+		OpenCommitMarker:    s.openCommitMarker,
 		VerifyOnlyCopy:      s.verifyPersistentMarker,
 		MarkOnlyCopy:        s.markOnlyCopy,
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,

@@ -3,8 +3,10 @@ package blackbox
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -43,7 +45,14 @@ func (n *node) start(joinAddresses []string) {
 func (n *node) getRuntimeDirectory() string { return n.dataDirectory + ".runtime" }
 
 // simulateReboot makes the stopped node lose what it keeps outside its data directory.
-func (n *node) simulateReboot() { requireNoError(n.t, os.RemoveAll(n.getRuntimeDirectory())) }
+// That includes the commit marker, as in a new container.
+func (n *node) simulateReboot() {
+	paths, err := filepath.Glob(fmt.Sprintf("/var/tmp/primakv-%d/marker-*-%08x-commits", os.Geteuid(), crc32.ChecksumIEEE([]byte(n.getRuntimeDirectory()))))
+	requireNoError(n.t, err)
+	for _, path := range append(paths, n.getRuntimeDirectory()) {
+		requireNoError(n.t, os.RemoveAll(path))
+	}
+}
 
 // sendSignal fails the test if the process has exited by itself.
 func (n *node) sendSignal(signal syscall.Signal) {

@@ -32,15 +32,16 @@ type machine struct {
 	sim           *simulation
 	address, zone string
 	disk          disk
-	staleCopy     *disk               // An earlier crash-consistent state of disk, or nil.
-	marker        recovery.Marker     // nil until the node opens it on its present host.
-	formerHost    *formerHost         // May be nil.
-	endpoint      *endpoint           // The latest process.
-	loops         []*process          // Those of endpoint.
-	node          *node.Node          // Runs on loops.
-	bootClock     *bootClock          // That of endpoint.
-	monitor       *continuity.Monitor // Reads bootClock.
-	isLost        bool                // The machine never starts again.
+	staleCopy     *disk                 // An earlier crash-consistent state of disk, or nil.
+	marker        recovery.Marker       // nil until the node opens it on its present host.
+	commitMarker  recovery.CommitMarker // Like marker, but it outlasts a reboot.
+	formerHost    *formerHost           // May be nil.
+	endpoint      *endpoint             // The latest process.
+	loops         []*process            // Those of endpoint.
+	node          *node.Node            // Runs on loops.
+	bootClock     *bootClock            // That of endpoint.
+	monitor       *continuity.Monitor   // Reads bootClock.
+	isLost        bool                  // The machine never starts again.
 	// mayBeRetired lets the node exit once because a recovery has retired its disk.
 	mayBeRetired bool
 }
@@ -105,6 +106,7 @@ func (m *machine) start() {
 		VersionMemoryLimit: s.settings.memoryLimit / 4 * 3,
 		Logger:             logger,
 		OnFailure:          m.handleFailure,
+		OpenCommitMarker:   m.openCommitMarker,
 		OpenMarker:         m.openMarker,
 		VersionRetention:   s.settings.versionRetention,
 		OutcomeRetention:   s.settings.outcomeRetention,
@@ -121,8 +123,11 @@ func (m *machine) start() {
 // crash is killProcess, and in half of the cases also loses the marker.
 func (m *machine) crash() {
 	m.killProcess()
-	if m.sim.scheduler.Rand().IntN(2) == 0 {
+	switch m.sim.scheduler.Rand().IntN(4) {
+	case 0:
 		m.leaveHost()
+	case 2:
+		m.dropMarker()
 	}
 }
 

@@ -78,7 +78,7 @@ func (s *simulation) adoptMachine(m *machine, repetition *simulation, kind resto
 	process.clockOffset -= time.Duration(float64(lostTime)*process.clockRate) - time.Microsecond
 	saved.sim, saved.bootClock.sim, process.network = s, s, s.network
 	s.network.endpoints[slices.Index(s.network.endpoints, m.endpoint)] = process
-	m.disk, m.marker, m.bootClock, m.monitor = saved.disk, saved.marker, saved.bootClock, saved.monitor
+	m.disk, m.marker, m.commitMarker, m.bootClock, m.monitor = saved.disk, saved.marker, saved.commitMarker, saved.bootClock, saved.monitor
 	m.endpoint, m.loops, m.node = process, saved.loops, saved.node
 	// The process logs through repetition, whose faults never end.
 	repetition.scheduler, repetition.coverage, repetition.logOutput = s.scheduler, s.coverage, s.logOutput

@@ -30,8 +30,22 @@ func (m *machine) openMarker(_ string, _ uint32, groupCount int) recovery.Marker
 	return m.marker
 }
 
-// leaveHost makes the stopped node start without its marker. To the node, that is the same as a reboot.
+// openCommitMarker implements node.Config.OpenCommitMarker.
+func (m *machine) openCommitMarker(_ string, _ uint32, groupCount int) recovery.CommitMarker {
+	if m.commitMarker == nil {
+		m.commitMarker = make(recovery.CommitMarker, groupCount)
+	}
+	return m.commitMarker
+}
+
+// leaveHost makes the stopped node start without its markers.
 func (m *machine) leaveHost() {
+	m.commitMarker = nil
+	m.dropMarker()
+}
+
+// dropMarker makes the stopped node start as after a reboot, with only its commit marker.
+func (m *machine) dropMarker() {
 	if m.marker != nil {
 		m.formerHost, m.marker = &formerHost{m.captureDisk(), m.marker}, nil
 	}
