@@ -1,15 +1,24 @@
-# A pending upgrade cannot be cancelled (open)
+# A pending upgrade could not be cancelled
 
 **Found by** the design of [rolling upgrades](rolling-upgrades.md), as its limit.
 
-**How it shows.** A node is rolled back just as `upgrade finalize` begins. The cluster serves, but the new version is still pending 10 minutes later. Only an upgrade of that node completes it.
+**Symptom.** A node is rolled back just as `upgrade finalize` begins. The cluster serves, but the new version was still pending 10 minutes later, and the other nodes could not be rolled back.
 
-**Cause.** The other nodes have recorded the version in `FORMAT`. Cancelling would lower it again, and need attempt numbers against stale reports.
+**Cause.** They had recorded the version in `FORMAT`, and nothing lowered it.
 
-**Tests.** `TestPendingUpgradeEndsAfterARollback` is an expected failure.
+**Fix.** Once a live node has lacked the pending version for 5 minutes, the metadata leader clears it. A node that stores that map lowers `FORMAT` first. No stored format changes before the version is active.
 
-**Examined, and not built.**
+| hazard | guard |
+| --- | --- |
+| A delayed report of a raised directory completes a second attempt. | The leader counts only a report with a map version of the current attempt. That needs no attempt number, which the previous release would refuse as an unknown field. |
+| A node reports, crashes, and then receives the map of the earlier cancellation. | While a version is pending, it reports only a map version that it has stored. |
+| `recover` loses a completed finalization, which looks like a cancellation. | A node lowers nothing for the first map of a generation. The leader needs a report of every node, and first restores the version of any shard. |
 
-- Clearing the pending version alone would pass that test, but the other directories would still refuse the previous release, while the status showed no finalization.
-- Lowering `FORMAT` too needs a guard against a delayed report of the raised directory, which would let a second attempt finish while that node can still be rolled back.
-- An automatic cancellation contradicts the manual of the previous release, by which the finalization completes once every node has the new binary. An explicit one is a new command.
+**Why a delay.** The previous manual says that the finalization completes by itself once every node has the new binary. That still holds for an operator who does it at once.
+Later, `upgrade finalize` must be repeated, which that manual also allows. An explicit cancellation would be a new command.
+
+**Limits.** The fourth version does not cancel, so the 5 minutes count only while a node of this release leads the metadata group. A node keeps its raised `FORMAT` if it learns of the
+cancellation through `recover`, or had crashed between raising `FORMAT` and storing the pending map.
+
+**Tests.** `TestPendingUpgradeEndsAfterARollback` had been an expected failure, and now also checks the directories and a second finalization.
+`TestSecondFinalizationIgnoresADelayedReportOfTheFirst` fails without the first guard. `TestOnlyACancellationLowersTheDirectoryVersion` covers the node's part of the third.

@@ -9,6 +9,6 @@
 **Fix.** That leader now reports 0. Each node exports `primakv_group_count`, and the documented alert also compares it with the number of serving groups.
 Exporting a zero for every absent replica would have kept the old expression, at the cost of a series per node and shard.
 
-An unfinished restore still triggers no alert. It is a state that the operator starts, and whose failure the command reports.
+[An unfinished restore](bug-unfinished-restore-triggers-no-alert.md) was fixed later.
 
 **Tests.** `TestLeaderOfAClosedShardDoesNotCountAsServing`, `TestMetricsShowAShardWithoutAnyLiveReplica`.

@@ -20,7 +20,7 @@ replicas reach one log index with different maps and binaries.
 | Check the reports, then raise the version | A node that is rolled back after its last report stops at the next metadata entry. With this variant, `TestRollbackAndJoinDuringFinalizationSeeNoNewFormat` fails that way. A rollback of several nodes would end a quorum. |
 | **A pending version, which each node records in `FORMAT`, and then the raise** | Chosen. The rolled-back node keeps serving and only delays the raise. The command took 2.0 s on 3 nodes under load, and 2.6 s with a kill of the metadata leader and then of all nodes (one run each). |
 
-A pending version cannot be cancelled. That would lower `FORMAT` again, and need attempt numbers against stale reports.
+A pending version is [cancelled](bug-pending-upgrade-cannot-be-cancelled.md) if that node keeps its binary.
 
 A finalized cluster refuses old clients too. Serving them would keep the irreversible step away from applications, but every later feature
 would need a rule per connection, and a client is a coordinator. So `finalize` refuses while an old client is connected.

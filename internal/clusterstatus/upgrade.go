@@ -97,7 +97,7 @@ func addUpgradeStatus(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	case upgrade.PendingVersion != 0:
 		upgrade.NextStep = fmt.Sprintf("wait until all nodes have recorded version %d", upgrade.PendingVersion)
 		if err := CheckNodeVersions(status, upgrade.PendingVersion); err != nil {
-			upgrade.NextStep = err.Error() + "; the finalization then continues"
+			upgrade.NextStep = err.Error() + "; the finalization then continues, unless an earlier release has run for long enough to cancel it"
 		}
 	case len(outdatedShards) > 0:
 		upgrade.PendingVersion = upgrade.ClusterVersion

@@ -27,6 +27,7 @@ type leader struct {
 	latestLosses []*wire.LossReport // Includes the proposed changes.
 	mapWaiters   []mapWaiter
 	restore      restoreUpdates
+	finalization finalization
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	uncommittedPins []rpc.Call   // They wait for the entry that replicates them.
@@ -45,11 +46,12 @@ func (l *leader) start() {
 	if l.latestMap.ReplicationFactor == 0 {
 		l.editMap(placement.SetReplicationFactor)
 	}
+	l.resetFinalization()
 	l.loadLosses()
 	l.inheritDowntimes()
 	l.config.Signer.GetOrCreateKey()
 	l.oracle = oracle.Start(l.config.Loop, l, l.config.Signer, max(l.state.OracleLimit, l.latestMap.OracleFloor))
-	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
+	l.publishRestoreState()
 	l.skipAfterEarlierRestore()
 	l.retention = startRetention(l.config.Settings, l.state.Retention, len(l.latestMap.Groups)-1, now)
 	l.startRestoreCheck()
@@ -79,6 +81,7 @@ func (l *leader) tick() {
 	l.editProposal().Downtimes = l.listDowntimes()
 	l.probeUnresponsiveNodes()
 	l.advanceClusterVersion()
+	l.cancelBlockedFinalization()
 	l.rebalance()
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	GetNodeMap func() *wire.ClusterMap
 	// OnClusterMap receives each committed map.
 	OnClusterMap func(*wire.ClusterMap)
+	// OnRestoreState, unless it is nil, receives from a leader whether a restore is unfinished.
+	OnRestoreState func(isIncomplete bool)
 	// ProbeNode tells an unresponsive node that the cluster exists, in case it has lost its disk.
 	ProbeNode func(address string)
 	// GetVersionMismatch is that of transport.Pool. It may be nil.

@@ -66,10 +66,19 @@ func (l *leader) handleSetRestoreState(call rpc.Call, state *wire.RestoreState) 
 	})
 }
 
+// publishRestoreState tells the oracle and the node whether the committed state refuses applications.
+func (l *leader) publishRestoreState() {
+	isIncomplete := l.state.Restore.GetIsIncomplete()
+	l.oracle.SetRestoreIncomplete(isIncomplete)
+	if l.config.OnRestoreState != nil {
+		l.config.OnRestoreState(isIncomplete)
+	}
+}
+
 // applyRestoreState passes the committed state to the oracle and answers the calls that waited for it.
 func (l *leader) applyRestoreState() {
 	updates := &l.restore
-	l.oracle.SetRestoreIncomplete(l.state.Restore.GetIsIncomplete())
+	l.publishRestoreState()
 	if l.state.Restore.GetVersion() < updates.proposedVersion {
 		return
 	}

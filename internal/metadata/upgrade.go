@@ -1,6 +1,9 @@
 package metadata
 
 import (
+	"slices"
+	"time"
+
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/rpc"
@@ -15,6 +18,25 @@ import (
 //
 // A node that is rolled back before its part of step 1 keeps serving, and only delays step 2. The map holds all state, so
 // any later leader completes the finalization.
+//
+// If that node keeps its binary, the leader clears the pending version, and the others admit earlier binaries again. No format
+// has changed before step 2. A report of a raised directory may then be outdated, so step 2 counts only one from a node that has stored a
+// map of the current attempt: a node lowers its directory only for a later map.
+
+// cancellationDelay is the time that an operator has to complete a finalization by upgrading a rolled-back node.
+const cancellationDelay = 5 * time.Minute
+
+// finalization is a leader's unreplicated state of a pending version.
+type finalization struct {
+	// firstMapVersion is that of the first map with the pending version in this term. No cancellation lies between it and the latest map.
+	firstMapVersion uint64
+	// unblockedAt is the latest time at which a cancellation was not warranted, or the start of the term.
+	unblockedAt time.Duration
+}
+
+func (l *leader) resetFinalization() {
+	l.finalization = finalization{firstMapVersion: l.latestMap.Version, unblockedAt: l.config.Loop.Now()}
+}
 
 // beginFinalization does step 1, unless that is done.
 func (l *leader) beginFinalization(version clusterversion.Version) *wire.Error {
@@ -26,7 +48,26 @@ func (l *leader) beginFinalization(version clusterversion.Version) *wire.Error {
 	}
 	l.config.Logger.Info("finalizing an upgrade", "cluster_version", version)
 	l.editMap(func(next *wire.ClusterMap) { next.PendingClusterVersion = version })
+	l.resetFinalization()
 	return nil
+}
+
+// cancelBlockedFinalization must follow advanceClusterVersion. It needs a report of every node, since after a recovery of the
+// metadata group only a shard may show that step 2 has happened.
+func (l *leader) cancelBlockedFinalization() {
+	version, now := l.latestMap.PendingClusterVersion, l.config.Loop.Now()
+	isUnheard := func(node *wire.Node) bool {
+		return node.State != wire.NodeState_REMOVED && l.nodes[node.Id-1].report == nil
+	}
+	isRolledBack := func(node *wire.Node) bool {
+		return node.State != wire.NodeState_REMOVED && l.isLive(node.Id) && l.nodes[node.Id-1].report.GetVersion().GetLatest() < version
+	}
+	if !slices.ContainsFunc(l.latestMap.Nodes, isRolledBack) || slices.ContainsFunc(l.latestMap.Nodes, isUnheard) {
+		l.finalization.unblockedAt = now
+	} else if now-l.finalization.unblockedAt >= cancellationDelay {
+		l.config.Logger.Warn("cancelling the finalization of an upgrade, because a node keeps running an earlier release", "cluster_version", version)
+		l.editMap(func(next *wire.ClusterMap) { next.PendingClusterVersion = 0 })
+	}
 }
 
 // advanceClusterVersion does step 2 if it is due. It also restores a version that a shard has, but
@@ -39,6 +80,9 @@ func (l *leader) advanceClusterVersion() {
 		}
 		report := l.nodes[node.Id-1].report
 		confirmedVersion = min(confirmedVersion, report.GetVersion().GetDirectoryVersion())
+		if report.GetMapVersion() < l.finalization.firstMapVersion {
+			confirmedVersion = 0
+		}
 		for _, replica := range report.GetReplicas() {
 			shardVersion = max(shardVersion, replica.GetShard().GetClusterVersion())
 		}

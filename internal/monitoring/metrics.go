@@ -47,7 +47,8 @@ func collectMetrics(config Config, output chan<- prometheus.Metric) {
 	}
 	for _, replica := range status.Report.Replicas {
 		groupMetrics := emitter{output: output, labels: prometheus.Labels{"group": strconv.Itoa(int(replica.Status.Group))}}
-		groupMetrics.emitFlag("replica_is_leader", "Whether the replica leads and serves.", replica.Status.Serving && !replica.Shard.GetIsClosed())
+		isClosed := replica.Shard.GetIsClosed() || replica.Status.Group == keyspace.MetadataGroup && status.IsRestoreIncomplete
+		groupMetrics.emitFlag("replica_is_leader", "Whether the replica leads and serves.", replica.Status.Serving && !isClosed)
 		groupMetrics.emitReplica(replica.Status)
 		if replica.Shard != nil {
 			groupMetrics.emitShard(replica.Shard)

@@ -50,6 +50,10 @@ type Node struct {
 	isShuttingDown atomic.Bool
 	// directoryVersion is wire.NodeVersion.DirectoryVersion.
 	directoryVersion atomic.Uint32
+	// directoryMap is the map that raiseDirectoryVersion has seen last.
+	directoryMap atomic.Pointer[wire.ClusterMap]
+	// isRestoreIncomplete is Status.IsRestoreIncomplete.
+	isRestoreIncomplete atomic.Bool
 	// pendingGenerationChecks is positive from a restart until the requests of checkGeneration have ended.
 	pendingGenerationChecks atomic.Int32
 
@@ -75,6 +79,8 @@ type Status struct {
 	IsReady bool
 	// GroupCount counts the shards and the metadata group of the node's map.
 	GroupCount int
+	// IsRestoreIncomplete is valid only while the node leads the metadata group.
+	IsRestoreIncomplete bool
 }
 
 // Start recovers the node from its storage. A node that belongs to no cluster waits for init, or
@@ -203,7 +209,7 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 	machineLoop := loop.(multiraft.MachineLoop)
 	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
 		Loop: loop, Space: space, Replica: replica, Signer: &n.signer, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
-		Versions: n.config.Upgrade.Versions, GetVersionMismatch: n.config.Upgrade.GetVersionMismatch,
+		Versions: n.config.Upgrade.Versions, GetVersionMismatch: n.config.Upgrade.GetVersionMismatch, OnRestoreState: n.isRestoreIncomplete.Store,
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
 		ProbeNode:    n.probeSilentNode, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}

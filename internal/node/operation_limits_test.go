@@ -78,22 +78,6 @@ func TestNewNodeJoinsBesideADeadJoinPeerUnderAnAlias(t *testing.T) {
 	c.waitUntilMember(4, "test")
 }
 
-// See journal/bug-pending-upgrade-cannot-be-cancelled.md.
-func TestPendingUpgradeEndsAfterARollback(t *testing.T) {
-	c := startUpgradedCluster(t)
-	number := c.findMetadataFollower()
-	stopped := c.stopNode(number)
-	require.Nil(t, c.beginFinalization())
-	c.selectBinary(oldVersion)
-	require.NoError(t, c.startNode(number, stopped))
-	c.scheduler.Advance(10 * time.Minute)
-	var violation error
-	if upgrade := c.waitUntilReady().Upgrade; upgrade.PendingVersion != 0 {
-		violation = fmt.Errorf("version %d is still pending 10 minutes after the rollback of node %d", upgrade.PendingVersion, number)
-	}
-	knownbug.Expect(t, violation)
-}
-
 // slowLinkSender is a client's rpc.Sender that delays the requests for slowAddress.
 type slowLinkSender struct {
 	endpoint

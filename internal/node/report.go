@@ -26,9 +26,10 @@ const (
 
 // reporter schedules the node's reports to the metadata leader.
 type reporter struct {
-	delay      time.Duration // Before the scheduled report.
-	generation uint64        // Of the one timer that is not superseded.
-	isSending  bool
+	delay             time.Duration // Before the scheduled report.
+	generation        uint64        // Of the one timer that is not superseded.
+	isSending         bool
+	durableMapVersion uint64 // A lower bound for the map in the stored identity.
 }
 
 func (n *Node) reportSoon() {
@@ -62,7 +63,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		if pendingCount--; pendingCount > 0 {
 			return
 		}
-		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.ClusterMap().Version, Zone: n.config.Zone, Address: n.config.Address}
+		report := &wire.NodeReport{NodeId: n.identity.record.NodeId, MapVersion: n.getReportedMapVersion(), Zone: n.config.Zone, Address: n.config.Address}
 		report.Health, report.ProcessId = host.GetHealth(), n.getProcessID()
 		report.Generation, report.IsFrozen = n.ClusterMap().Generation, len(n.identity.record.Promises) > 0
 		report.IsRetired = slices.ContainsFunc(n.identity.record.Promises, generation.IsRetirement)
@@ -76,7 +77,10 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Status: status, Shard: reportsByGroup[status.Group]})
 		}
 		slices.SortFunc(report.Replicas, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Status.Group, b.Status.Group) })
-		n.status.Store(&Status{Report: report, CollectedAt: time.Now(), IsReady: isReady(n.ClusterMap(), report), GroupCount: len(n.ClusterMap().Groups)})
+		n.status.Store(&Status{
+			Report: report, CollectedAt: time.Now(), IsReady: isReady(n.ClusterMap(), report), GroupCount: len(n.ClusterMap().Groups),
+			IsRestoreIncomplete: n.isRestoreIncomplete.Load(),
+		})
 		done(report)
 	}
 	host.GetStatus(func(result []*wire.ReplicaStatus) {
@@ -92,6 +96,19 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			n.loop.Post(finishPart)
 		})
 	}
+}
+
+// getReportedMapVersion returns only a durable version during a finalization. After a crash, the node could otherwise receive the
+// map of an earlier cancellation, and lower the directory whose report the leader has counted.
+func (n *Node) getReportedMapVersion() uint64 {
+	clusterMap := n.ClusterMap()
+	if !n.identity.isWriting {
+		n.reporter.durableMapVersion = clusterMap.Version
+	}
+	if clusterMap.PendingClusterVersion != 0 {
+		return n.reporter.durableMapVersion
+	}
+	return clusterMap.Version
 }
 
 func isReady(clusterMap *wire.ClusterMap, report *wire.NodeReport) bool {

@@ -16,6 +16,8 @@ type UpgradeConfig struct {
 	Versions clusterversion.Range
 	// RaiseDirectoryVersion durably makes the data directory refuse a binary that lacks version. It may block.
 	RaiseDirectoryVersion func(version clusterversion.Version)
+	// LowerDirectoryVersion durably makes the data directory admit a binary of version again. It may block.
+	LowerDirectoryVersion func(version clusterversion.Version)
 	// CountOutdatedClients is that of transport.Server.
 	CountOutdatedClients func() (clientCount int, address string)
 	// GetVersionMismatch is that of transport.Pool.
@@ -41,9 +43,16 @@ func (n *Node) checkClusterVersion(clusterMap *wire.ClusterMap) error {
 }
 
 // raiseDirectoryVersion precedes the use of a stored or new record, and may block. A binary that lacks a pending
-// version keeps running, and its reports hold back the finalization.
+// version keeps running, and its reports hold back the finalization. It undoes the raise for a finalization that record cancels.
+// A crash before record is stored repeats both.
 func (n *Node) raiseDirectoryVersion(record *wire.NodeIdentity) {
 	config, version := n.config.Upgrade, clusterversion.GetRequired(record.ClusterMap)
+	if previous := n.directoryMap.Swap(record.ClusterMap); isFinalizationCancelled(previous, record.ClusterMap) && version < n.directoryVersion.Load() {
+		n.directoryVersion.Store(version)
+		if config.LowerDirectoryVersion != nil {
+			config.LowerDirectoryVersion(version)
+		}
+	}
 	if record.Phase <= wire.InitPhase_PHASE_PREPARED || version <= n.directoryVersion.Load() || !config.Versions.Contains(version) {
 		return
 	}
@@ -51,6 +60,11 @@ func (n *Node) raiseDirectoryVersion(record *wire.NodeIdentity) {
 		config.RaiseDirectoryVersion(version)
 	}
 	n.directoryVersion.Store(version)
+}
+
+// isFinalizationCancelled takes two maps that a node has stored in turn. A new generation may have lost a completed finalization instead.
+func isFinalizationCancelled(previous, next *wire.ClusterMap) bool {
+	return next != nil && previous.GetPendingClusterVersion() > clusterversion.GetRequired(next) && previous.GetGeneration() == next.Generation
 }
 
 func (n *Node) describeVersion() *wire.NodeVersion {

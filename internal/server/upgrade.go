@@ -10,6 +10,7 @@ import (
 func (s *Server) newUpgradeConfig() node.UpgradeConfig {
 	return node.UpgradeConfig{
 		RaiseDirectoryVersion: s.raiseDirectoryVersion,
+		LowerDirectoryVersion: s.lowerDirectoryVersion,
 		CountOutdatedClients:  s.network.countOutdatedClients,
 		GetVersionMismatch:    s.network.pool.GetVersionMismatch,
 	}
@@ -23,6 +24,13 @@ func (s *Server) raiseDirectoryVersion(version clusterversion.Version) {
 		s.haltOnFailure(fmt.Errorf("raise the data directory to format version %d: %w", version, err))
 	}
 	s.config.Logger.Info("the data directory now refuses earlier releases", "cluster_version", version)
+}
+
+func (s *Server) lowerDirectoryVersion(version clusterversion.Version) {
+	if err := s.directory.writeFormatVersion(int(version)); err != nil {
+		s.haltOnFailure(fmt.Errorf("lower the data directory to format version %d: %w", version, err))
+	}
+	s.config.Logger.Info("the finalization was cancelled, and the data directory admits the previous release again", "cluster_version", version)
 }
 
 func (n *network) getAcceptedVersions() clusterversion.Range {

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	internalclient "github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // The alert of docs/operations.md compares the serving leaders with primakv_group_count, because a group has no series without a live replica.
@@ -32,4 +34,21 @@ func TestMetricsShowAShardWithoutAnyLiveReplica(t *testing.T) {
 	require.Len(t, endpoints, nodeCount-3)
 	require.Zero(t, sumMetric(t, endpoints, series))
 	waitUntil(t, "the alert fires", isAlertFiring)
+}
+
+func TestMetricsShowAnUnfinishedRestore(t *testing.T) {
+	t.Parallel()
+	const shardCount = 2
+	cluster, _ := startCluster(t, localcluster.Config{NodeCount: 1, ShardCount: shardCount})
+	restorer := (*internalclient.Client)(openClient(t, cluster.Endpoints()))
+	countServingGroups := func() float64 { return sumMetric(t, cluster.Endpoints(), "primakv_replica_is_leader") }
+	waitUntil(t, "all groups serve", func() bool { return countServingGroups() == shardCount+1 })
+
+	_, err := restorer.SetRestoreState(newContext(t), &wire.RestoreState{Version: 1, IsIncomplete: true, Phase: wire.RestorePhase_RESTORE_CHECKING})
+	require.NoError(t, err)
+	waitUntil(t, "the alert fires", func() bool { return countServingGroups() == shardCount })
+
+	_, err = restorer.SetRestoreState(newContext(t), &wire.RestoreState{Version: 2})
+	require.NoError(t, err)
+	waitUntil(t, "the alert ends", func() bool { return countServingGroups() == shardCount+1 })
 }
