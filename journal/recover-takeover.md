@@ -15,7 +15,7 @@ The freeze lists the survivors, and the command renews it every 2 s. After 15 s 
 
 Several interrupted runs are [undone from the latest](bug-second-interrupted-recover-freezes-the-cluster.md). A takeover [inherits the shards](bug-takeover-reopens-a-refuted-shard.md) that rest on a confirmation.
 A takeover beside a command that is only stalled is a second run. It makes the command fail, and is as safe as two commands.
-A command that leaves shards closed on purpose tells the survivors so. A takeover is not taken over, so no failure starts generations in a loop.
+A command that leaves shards closed on purpose tells the survivors so. A takeover is [taken over too](bug-restart-forgets-an-interrupted-recover.md), after twice the silence.
 
 A reviewer (a model) suspected a silent loss when takeovers meet a partition, each other or a command that still runs. `TestTakeoversAcrossPartitionsLoseNoWrite` lost no write in 300 seeds.
 
@@ -24,6 +24,5 @@ A reviewer (a model) suspected a silent loss when takeovers meet a partition, ea
 The operator must still repeat the command in these cases, for which `status` says so:
 
 - The cluster is at version 4, or the command is of the previous release.
-- The run had started a generation with a possible loss, or one that needs a confirmation again.
-- Every survivor has restarted too, since the list is in memory (`TestClusterResumesAfterAnInterruptedRecoverAndARestartOfAllSurvivors`). Or the node that takes over fails during its own run.
+- The run had started a generation with a possible loss, or one that needs a confirmation again (`TestClusterResumesAfterARestartDuringTheStartOfAGeneration`).
 - A survivor has lost its disk or stays down, so nobody knows whether it had started.

@@ -20,8 +20,6 @@ var (
 	ErrOutdatedNode = errors.New("a surviving node needs an upgrade")
 	// ErrNodeUnavailable reports that a node which is not lost has not answered.
 	ErrNodeUnavailable = errors.New("every node that is not lost must answer")
-	// ErrLaterPromise reports that a takeover has changed nothing, and may succeed once a later run has been withdrawn.
-	ErrLaterPromise = errors.New("a survivor has promised a later generation")
 )
 
 // DataLossError reports a loss that Config.AcceptsDataLoss does not cover.

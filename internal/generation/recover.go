@@ -71,7 +71,7 @@ type Run struct {
 	done   func(Result, error) // nil once the run has ended.
 	result Result
 
-	isTakeover        bool
+	takeoverCount     uint32   // See wire.FreezeRequest.
 	hasInspectedTwice bool     // See inspectAgain.
 	confirmedNodeIDs  []uint32 // Of Config.CurrentNodes.
 	rolledBackNodeIDs []uint32 // The GroupPlan.RolledBackNodeIDs of all groups, from the latest makePlan.
@@ -187,7 +187,7 @@ func (r *Run) freeze() {
 	nodeCount, processes := len(r.newestMap.Nodes), r.listSurvivorProcesses()
 	r.scheduleRenewal(processes)
 	r.callSurvivors(func(node *wire.Node) *wire.RecoveryRequest {
-		request := &wire.FreezeRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, Survivors: processes}
+		request := &wire.FreezeRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, Survivors: processes, TakeoverCount: r.takeoverCount}
 		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Freeze{Freeze: request}}
 	}, func(err error) {
 		if err == nil && len(r.newestMap.Nodes) != nodeCount {

@@ -18,17 +18,19 @@ const (
 	takeoverTimeout = 15 * time.Second
 	// takeoverSpacing delays each further survivor, because concurrent runs void each other.
 	takeoverSpacing = 5 * time.Second
+	// maxTakeoverDoublings limits the takeoverTimeout of a takeover to about 17 hours.
+	maxTakeoverDoublings = 12
 )
 
-// GetTakeoverTimeout returns the silence after which the node nodeID must call TakeOver with request.
+// GetTakeoverTimeout returns the silence after which the node nodeID must call TakeOver with request. It doubles with
+// each takeover, so that a persistent failure does not start one generation after another.
 func GetTakeoverTimeout(request *wire.FreezeRequest, nodeID uint32) time.Duration {
 	rank := slices.IndexFunc(request.Survivors, func(survivor *wire.SurvivorProcess) bool { return survivor.NodeId == nodeID })
-	return takeoverTimeout + time.Duration(rank)*takeoverSpacing
+	return takeoverTimeout<<min(request.TakeoverCount, maxTakeoverDoublings) + time.Duration(rank)*takeoverSpacing
 }
 
-// allowsTakeover is false for a takeover itself, so that a persistent failure does not start one generation after another.
 func (r *Run) allowsTakeover() bool {
-	return !r.isTakeover && clusterversion.GetActive(r.newestMap) >= clusterversion.Version5
+	return clusterversion.GetActive(r.newestMap) >= clusterversion.Version5
 }
 
 // listSurvivorProcesses returns FreezeRequest.Survivors.
@@ -71,7 +73,7 @@ func (r *Run) finishWithClosedShards(cause error) {
 // If no survivor has started the generation, all resume the previous one. The run can no longer start it anywhere, because each has
 // revoked it before its answer. Otherwise there is no way back, and this is a new run, which refuses any possible loss.
 func TakeOver(config Config, request *wire.FreezeRequest, done func(Result, error)) {
-	r := &Run{config: config, done: done, newestMap: config.Router.ClusterMap(), inspections: map[uint32]inspection{}, isTakeover: true}
+	r := &Run{config: config, done: done, newestMap: config.Router.ClusterMap(), inspections: map[uint32]inspection{}, takeoverCount: request.TakeoverCount + 1}
 	for _, process := range request.Survivors {
 		r.survivors = append(r.survivors, &wire.Node{Id: process.NodeId, Address: process.Address})
 	}
@@ -94,7 +96,7 @@ func (r *Run) resolveRevokedRun(request *wire.FreezeRequest) {
 	case r.newestMap.Generation > generation:
 		r.finish(fmt.Errorf("another run has superseded generation %d", generation))
 	case slices.ContainsFunc(request.Survivors, isSuperseded):
-		r.finish(fmt.Errorf("%w than %d", ErrLaterPromise, generation))
+		r.finish(fmt.Errorf("a survivor has promised a later generation than %d", generation))
 	case r.newestMap.Generation == generation && r.newestMap.PendingRecovery == nil:
 		r.finish(nil)
 	case r.newestMap.Generation == generation:

@@ -78,6 +78,7 @@ func (n *Node) eraseIdentity() {
 // one is durable.
 func (n *Node) saveIdentity(phase wire.InitPhase, nodeID uint32, clusterMap *wire.ClusterMap, done func()) {
 	n.identity.record = &wire.NodeIdentity{FormatVersion: identityFormatVersion, Phase: phase, NodeId: nodeID, ClusterMap: clusterMap, Promises: n.identity.record.Promises}
+	n.identity.record.WatchedRuns = n.participant.listWatchedRuns(clusterMap)
 	if done != nil {
 		n.identity.waiters = append(n.identity.waiters, done)
 	}

@@ -108,6 +108,7 @@ func Start(config Config) (*Node, error) {
 	if config.ClusterID != "" {
 		n.identity.joinedClusterID.Store(&config.ClusterID)
 	}
+	n.participant.loadWatchedRuns(record)
 	if record.Phase == wire.InitPhase_PHASE_INITIALIZED {
 		n.pendingGenerationChecks.Store(1)
 		n.publishClusterMap(record.ClusterMap)
@@ -153,6 +154,7 @@ func newNode(config Config) *Node {
 func (n *Node) resume() {
 	switch n.identity.record.Phase {
 	case wire.InitPhase_PHASE_INITIALIZED:
+		n.watchLoadedRuns()
 		n.reportSoon()
 		n.checkDirectory()
 		n.checkGeneration()

@@ -2,8 +2,11 @@ package node
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -11,7 +14,7 @@ import (
 // runWatchInterval is the unit in which the silence of a run is counted, so that a pause of this node counts only once.
 const runWatchInterval = time.Second
 
-// watchedRun is a run of `primakv recover` that has frozen this process.
+// watchedRun is a run of `primakv recover` that has frozen this node.
 type watchedRun struct {
 	request *wire.FreezeRequest
 	silence time.Duration
@@ -22,12 +25,37 @@ func (n *Node) watchRun(request *wire.FreezeRequest) {
 	if len(request.Survivors) == 0 {
 		return
 	}
-	if n.participant.watchedRuns == nil {
-		n.participant.watchedRuns = map[uint64]*watchedRun{}
-	}
 	run := &watchedRun{request: request}
 	n.participant.watchedRuns[request.Promise.RunId] = run
 	n.scheduleRunCheck(run)
+}
+
+// listWatchedRuns returns the NodeIdentity.WatchedRuns to store with clusterMap.
+func (p *recoveryParticipant) listWatchedRuns(clusterMap *wire.ClusterMap) (requests []*wire.FreezeRequest) {
+	for _, runID := range slices.Sorted(maps.Keys(p.watchedRuns)) {
+		request := p.watchedRuns[runID].request
+		if clusterversion.GetActive(clusterMap) >= clusterversion.Version5 && generation.IsAwaitedBy(clusterMap, []*wire.GenerationPromise{request.Promise}) {
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+// loadWatchedRuns must precede the first saveIdentity of a process. An old copy of the directory can withdraw a run that has
+// finished only if every survivor is such a copy. The nodes then resume as they would on copies from before the freeze.
+func (p *recoveryParticipant) loadWatchedRuns(record *wire.NodeIdentity) {
+	p.watchedRuns = map[uint64]*watchedRun{}
+	if !slices.ContainsFunc(record.Promises, generation.IsRetirement) {
+		for _, request := range record.WatchedRuns {
+			p.watchedRuns[request.Promise.RunId] = &watchedRun{request: request}
+		}
+	}
+}
+
+func (n *Node) watchLoadedRuns() {
+	for _, runID := range slices.Sorted(maps.Keys(n.participant.watchedRuns)) {
+		n.scheduleRunCheck(n.participant.watchedRuns[runID])
+	}
 }
 
 func (p *recoveryParticipant) postponeTakeover(promise *wire.GenerationPromise) {
@@ -63,7 +91,8 @@ func (n *Node) takeOverRun(run *watchedRun) {
 		} else {
 			logger.Warn("the interrupted recovery has ended", "is_completed", result.Generation != 0)
 		}
-		if run.silence = 0; errors.Is(err, generation.ErrNodeUnavailable) || errors.Is(err, generation.ErrLaterPromise) {
+		// Only an operator resolves a possible loss. An attempt that has started a generation ends this watch at its next check.
+		if run.silence = 0; err != nil && !errors.As(err, new(*generation.DataLossError)) {
 			n.scheduleRunCheck(run)
 		}
 	})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -89,21 +90,81 @@ func TestTakeoverBeforeTheStartRetiresNoNode(t *testing.T) {
 	}
 }
 
-// No process remembers the run. See journal/recover-takeover.md.
 func TestClusterResumesAfterAnInterruptedRecoverAndARestartOfAllSurvivors(t *testing.T) {
-	c := startClusterWithDeadNode(t)
-	c.interruptRecovery()
-	c.restartNode(1)
-	c.restartNode(2)
-	c.scheduler.Advance(time.Minute)
-	var violation error
-	if failure := c.callLeader(newTimestampRequest()).Error; failure != nil {
-		violation = fmt.Errorf("no timestamp a minute after the restarts: %v", failure)
+	for _, startedNumbers := range [][]int{nil, {1, 2}} {
+		c := startClusterWithDeadNode(t)
+		if startedNumbers == nil {
+			c.interruptRecovery()
+		} else {
+			c.interruptRecoveryAfterTheStart()
+		}
+		c.restartNode(1)
+		c.restartNode(2)
+		c.scheduler.Advance(time.Minute)
+		require.Nil(t, c.callLeader(newTimestampRequest()).Error)
+		require.False(t, c.getStatus().IsRecoveryUnfinished)
+		require.Equal(t, "old", c.readValue())
+		c.writeValue("new")
 	}
-	knownbug.Expect(t, violation)
+}
 
-	require.NoError(t, c.tryRecover(3))
-	require.Equal(t, "old", c.readValue())
+func isRecoveryUpdate(request *wire.Request) bool {
+	return request.GetAdmin().GetUpdateRecovery() != nil
+}
+
+// interruptRecoveryAfterTheStart runs `recover --lost 3` until both survivors run its generation, whose shards are closed.
+func (c *cluster) interruptRecoveryAfterTheStart() {
+	c.dropsRequest = isRecoveryUpdate
+	run := c.startRecovery(generation.Config{}, 3)
+	c.scheduler.Advance(5 * time.Second)
+	require.NotZero(c.t, c.getNode(1).ClusterMap().Generation)
+	run.Cancel(errRunCancelled)
+	c.dropsRequest = nil
+}
+
+// requireEndOrUnconfirmedNode reports whether the recovery has ended. It may wait only for the operator's confirmation of a node.
+func (c *cluster) requireEndOrUnconfirmedNode() bool {
+	c.t.Helper()
+	if !c.isFrozen(1) && !c.isFrozen(2) && c.getNode(1).ClusterMap().PendingRecovery == nil {
+		return true
+	}
+	var refusal *generation.DataLossError
+	require.ErrorAs(c.t, c.tryRecoverUnconfirmed(3), &refusal)
+	require.NotEmpty(c.t, refusal.UnconfirmedNodes)
+	return false
+}
+
+func TestClusterResumesAfterAnInterruptedTakeover(t *testing.T) {
+	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += max(networkDelay, delay/2) {
+		for number := 1; number <= 2; number++ {
+			c := startClusterWithDeadNode(t)
+			c.interruptRecoveryAfterTheStart()
+			c.waitUntil(networkDelay, func() bool { return c.isFrozen(1) })
+			c.scheduler.Advance(delay)
+			c.restartNode(number)
+			c.scheduler.Advance(3 * time.Minute)
+			require.False(t, c.isFrozen(1) || c.isFrozen(2), "node %d has restarted after %v", number, delay)
+			if !c.requireEndOrUnconfirmedNode() {
+				require.NoError(t, c.tryRecover(3))
+			}
+			require.Equal(t, "old", c.readValue(), "node %d has restarted after %v", number, delay)
+		}
+	}
+}
+
+func TestTakeoversThatAlwaysFailBecomeRare(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.interruptRecoveryAfterTheStart()
+	firstGeneration := c.getNode(1).ClusterMap().Generation
+	c.dropsRequest = func(request *wire.Request) bool {
+		if update := request.GetAdmin().GetUpdateRecovery(); update != nil {
+			update.Change = &wire.RecoveryUpdate_AddLossyShards{AddLossyShards: &wire.ShardList{Shards: []keyspace.GroupID{99}}} // No such shard exists.
+		}
+		return false
+	}
+	c.scheduler.Advance(10 * time.Minute)
+	require.NotNil(t, c.getNode(1).ClusterMap().PendingRecovery)
+	require.InDelta(t, 4, c.getNode(1).ClusterMap().Generation-firstGeneration, 2)
 }
 
 func TestTakeoverCompletesARecoveryThatOneNodeHasStarted(t *testing.T) {
@@ -141,7 +202,7 @@ func TestTakeoverWithdrawsNothingBesideAWipedSurvivor(t *testing.T) {
 
 func TestSlowRecoverIsNotTakenOver(t *testing.T) {
 	c := startClusterWithDeadNode(t)
-	c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetUpdateRecovery() != nil }
+	c.dropsRequest = isRecoveryUpdate
 	run := c.startRecovery(generation.Config{}, 3)
 	c.scheduler.Advance(2 * time.Minute)
 	require.False(t, run.isDone)
@@ -222,7 +283,8 @@ func TestTakeoversAcrossPartitionsLoseNoWrite(t *testing.T) {
 			run.Cancel(errRunCancelled)
 			c.isPartitioned, isOperatorCutOff, requestsUntilCutOff = nil, false, -1
 			c.stopNode(3)
-			c.scheduler.Advance(2 * time.Minute)
+			c.scheduler.Advance(5 * time.Minute)
+			c.requireEndOrUnconfirmedNode()
 			require.NoError(t, c.tryRecover(3))
 			require.Contains(t, possibleValues, c.readValue())
 		})
@@ -248,4 +310,21 @@ func (c *cluster) tryWriteValue(value string) bool {
 	}
 	timestamps := call(newTimestampRequest())
 	return timestamps.Error == nil && call(c.newPrewriteRequest(1, timestamps.GetTimestamps().First, value, 1)).Error == nil
+}
+
+// Only the operator can confirm a survivor that has restarted before it could elect a leader in the new generation.
+func TestClusterResumesAfterARestartDuringTheStartOfAGeneration(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.interruptRecovery(1)
+	c.restartNode(1)
+	c.restartNode(2)
+	c.scheduler.Advance(2 * time.Minute)
+	var violation error
+	if !c.requireEndOrUnconfirmedNode() {
+		violation = errors.New("the recovery is unfinished 2 minutes after the restarts")
+	}
+	knownbug.Expect(t, violation)
+
+	require.NoError(t, c.tryRecover(3))
+	require.Equal(t, "old", c.readValue())
 }

@@ -1921,7 +1921,9 @@ type NodeIdentity struct {
 	// The newest map that the node has received. In PHASE_EMPTY, it is absent or a prepared map that omits the node.
 	ClusterMap *ClusterMap `protobuf:"bytes,4,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
 	// In ascending order of generation. The node is frozen while it has one.
-	Promises      []*GenerationPromise `protobuf:"bytes,50,rep,name=promises,proto3" json:"promises,omitempty"`
+	Promises []*GenerationPromise `protobuf:"bytes,50,rep,name=promises,proto3" json:"promises,omitempty"`
+	// The unfinished runs that the node may have to take over. It is empty before cluster version 5.
+	WatchedRuns   []*FreezeRequest `protobuf:"bytes,51,rep,name=watched_runs,json=watchedRuns,proto3" json:"watched_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1987,6 +1989,13 @@ func (x *NodeIdentity) GetClusterMap() *ClusterMap {
 func (x *NodeIdentity) GetPromises() []*GenerationPromise {
 	if x != nil {
 		return x.Promises
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetWatchedRuns() []*FreezeRequest {
+	if x != nil {
+		return x.WatchedRuns
 	}
 	return nil
 }
@@ -4215,14 +4224,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"9\n" +
 	"\x18CancelPreparationRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xf5\x01\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb5\x02\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12-\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.primakv.wire.InitPhaseR\x05phase\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x129\n" +
 	"\vcluster_map\x18\x04 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12;\n" +
-	"\bpromises\x182 \x03(\v2\x1f.primakv.wire.GenerationPromiseR\bpromises\"/\n" +
+	"\bpromises\x182 \x03(\v2\x1f.primakv.wire.GenerationPromiseR\bpromises\x12>\n" +
+	"\fwatched_runs\x183 \x03(\v2\x1b.primakv.wire.FreezeRequestR\vwatchedRuns\"/\n" +
 	"\x14GetNodeReportRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\xbc\x03\n" +
 	"\n" +
@@ -4490,10 +4500,10 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*FinalizeUpgradeRequest)(nil),   // 53: primakv.wire.FinalizeUpgradeRequest
 	(*NodeVersion)(nil),              // 54: primakv.wire.NodeVersion
 	(*GenerationPromise)(nil),        // 55: primakv.wire.GenerationPromise
-	(*DiskSpace)(nil),                // 56: primakv.wire.DiskSpace
-	(*NodeHealth)(nil),               // 57: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 58: primakv.wire.ReplicaStatus
-	(*FreezeRequest)(nil),            // 59: primakv.wire.FreezeRequest
+	(*FreezeRequest)(nil),            // 56: primakv.wire.FreezeRequest
+	(*DiskSpace)(nil),                // 57: primakv.wire.DiskSpace
+	(*NodeHealth)(nil),               // 58: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 59: primakv.wire.ReplicaStatus
 	(*ReplicaLog)(nil),               // 60: primakv.wire.ReplicaLog
 	(*GroupRestart)(nil),             // 61: primakv.wire.GroupRestart
 	(*UpgradeStatus)(nil),            // 62: primakv.wire.UpgradeStatus
@@ -4532,63 +4542,64 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	2,  // 29: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
 	13, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
 	55, // 31: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
-	26, // 32: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	56, // 33: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
-	57, // 34: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	54, // 35: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	58, // 36: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	27, // 37: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	28, // 38: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	30, // 39: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	31, // 40: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	29, // 41: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	29, // 42: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	29, // 43: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	11, // 44: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	13, // 45: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	54, // 46: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
-	1,  // 47: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	59, // 48: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
-	55, // 49: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
-	37, // 50: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
-	55, // 51: primakv.wire.RecoveryRequest.renew:type_name -> primakv.wire.GenerationPromise
-	55, // 52: primakv.wire.RecoveryRequest.revoke:type_name -> primakv.wire.GenerationPromise
-	25, // 53: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
-	13, // 54: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 55: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
-	60, // 56: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	55, // 57: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	13, // 58: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	61, // 59: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	42, // 60: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	43, // 61: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	43, // 62: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	11, // 63: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	44, // 64: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	62, // 65: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	51, // 66: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 67: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	57, // 68: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	56, // 69: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
-	54, // 70: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	58, // 71: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	27, // 72: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	13, // 73: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	48, // 74: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 75: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	46, // 76: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	63, // 77: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	47, // 78: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	11, // 79: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	49, // 80: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	49, // 81: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	7,  // 82: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	49, // 83: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	56, // 32: primakv.wire.NodeIdentity.watched_runs:type_name -> primakv.wire.FreezeRequest
+	26, // 33: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	57, // 34: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
+	58, // 35: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	54, // 36: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	59, // 37: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	27, // 38: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	28, // 39: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	30, // 40: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	31, // 41: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	29, // 42: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	29, // 43: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	29, // 44: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	11, // 45: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	13, // 46: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	54, // 47: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 48: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	56, // 49: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
+	55, // 50: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
+	37, // 51: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
+	55, // 52: primakv.wire.RecoveryRequest.renew:type_name -> primakv.wire.GenerationPromise
+	55, // 53: primakv.wire.RecoveryRequest.revoke:type_name -> primakv.wire.GenerationPromise
+	25, // 54: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	13, // 55: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 56: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	60, // 57: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	55, // 58: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	13, // 59: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	61, // 60: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	42, // 61: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	43, // 62: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	43, // 63: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 64: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	44, // 65: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	62, // 66: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	51, // 67: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 68: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	58, // 69: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	57, // 70: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	54, // 71: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	59, // 72: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 73: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 74: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	48, // 75: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 76: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	46, // 77: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	63, // 78: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	47, // 79: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 80: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	49, // 81: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	49, // 82: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	7,  // 83: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	49, // 84: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }

@@ -653,6 +653,13 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 		}
 		r.Promises = tmpContainer
 	}
+	if rhs := m.WatchedRuns; rhs != nil {
+		tmpContainer := make([]*FreezeRequest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.WatchedRuns = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2966,6 +2973,20 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WatchedRuns) > 0 {
+		for iNdEx := len(m.WatchedRuns) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.WatchedRuns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.Promises) > 0 {
 		for iNdEx := len(m.Promises) - 1; iNdEx >= 0; iNdEx-- {
@@ -5737,6 +5758,12 @@ func (m *NodeIdentity) SizeVT() (n int) {
 	}
 	if len(m.Promises) > 0 {
 		for _, e := range m.Promises {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.WatchedRuns) > 0 {
+		for _, e := range m.WatchedRuns {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -10200,6 +10227,40 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Promises = append(m.Promises, &GenerationPromise{})
 			if err := m.Promises[len(m.Promises)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchedRuns", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchedRuns = append(m.WatchedRuns, &FreezeRequest{})
+			if err := m.WatchedRuns[len(m.WatchedRuns)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -18815,6 +18876,40 @@ func (m *NodeIdentity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Promises = append(m.Promises, &GenerationPromise{})
 			if err := m.Promises[len(m.Promises)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchedRuns", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchedRuns = append(m.WatchedRuns, &FreezeRequest{})
+			if err := m.WatchedRuns[len(m.WatchedRuns)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

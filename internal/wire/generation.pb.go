@@ -83,7 +83,9 @@ type FreezeRequest struct {
 	// NodeReport.process_id of the inspection.
 	ProcessId uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// All recipients, which take over the run if it stops renewing its promise. It is empty before cluster version 5.
-	Survivors     []*SurvivorProcess `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	Survivors []*SurvivorProcess `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// The number of takeovers that have led to the run. It is 0 for an operator's command.
+	TakeoverCount uint32 `protobuf:"varint,4,opt,name=takeover_count,json=takeoverCount,proto3" json:"takeover_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *FreezeRequest) GetSurvivors() []*SurvivorProcess {
 		return x.Survivors
 	}
 	return nil
+}
+
+func (x *FreezeRequest) GetTakeoverCount() uint32 {
+	if x != nil {
+		return x.TakeoverCount
+	}
+	return 0
 }
 
 type SurvivorProcess struct {
@@ -955,12 +964,13 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x15\n" +
-	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"\xa6\x01\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"\xcd\x01\n" +
 	"\rFreezeRequest\x129\n" +
 	"\apromise\x18\x01 \x01(\v2\x1f.primakv.wire.GenerationPromiseR\apromise\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12;\n" +
-	"\tsurvivors\x18\x03 \x03(\v2\x1d.primakv.wire.SurvivorProcessR\tsurvivors\"c\n" +
+	"\tsurvivors\x18\x03 \x03(\v2\x1d.primakv.wire.SurvivorProcessR\tsurvivors\x12%\n" +
+	"\x0etakeover_count\x18\x04 \x01(\rR\rtakeoverCount\"c\n" +
 	"\x0fSurvivorProcess\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +

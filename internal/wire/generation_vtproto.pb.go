@@ -46,6 +46,7 @@ func (m *FreezeRequest) CloneVT() *FreezeRequest {
 	r := new(FreezeRequest)
 	r.Promise = m.Promise.CloneVT()
 	r.ProcessId = m.ProcessId
+	r.TakeoverCount = m.TakeoverCount
 	if rhs := m.Survivors; rhs != nil {
 		tmpContainer := make([]*SurvivorProcess, len(rhs))
 		for k, v := range rhs {
@@ -461,6 +462,11 @@ func (m *FreezeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakeoverCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakeoverCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Survivors) > 0 {
 		for iNdEx := len(m.Survivors) - 1; iNdEx >= 0; iNdEx-- {
@@ -1364,6 +1370,9 @@ func (m *FreezeRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TakeoverCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakeoverCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1883,6 +1892,25 @@ func (m *FreezeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverCount", wireType)
+			}
+			m.TakeoverCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakeoverCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4094,6 +4122,25 @@ func (m *FreezeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeoverCount", wireType)
+			}
+			m.TakeoverCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakeoverCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
