@@ -21,4 +21,7 @@ has another ID than the confirmed one, so a late confirmation does not match it.
 The gateway and clients of c4ec086 confirm nothing, so a `Claim` waits up to 500 ms for their reservations. `WaitAndClaim` and the example workers are unchanged: they report no emptiness, and a watch fires at the expiry.
 The fields are only sent, so they need no cluster version. A leader of c4ec086 sets neither.
 
+Two alternating runs of 6 s each, on 4 shared CPUs: `bench jobqueue --tenants 1 --backlog 10 --workers 64`, in which half of the claims are empty, had 5,840 and 8,190 txn/s before, and 4,902 and 7,458 after.
+With the default flags it had 11,634 and 11,879 before, and 14,015 and 15,423 after, which is presumably noise. The later build also had other fixes.
+
 **Limits.** A client that dies, or whose context ends, after its confirmation hides the job for the rest of the documented 500 ms. A `jobqueue.Txn` that does not wrap the Go client does not see the report.
