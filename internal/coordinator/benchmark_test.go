@@ -119,3 +119,5 @@ func BenchmarkTxn(b *testing.B) {
 func (c *instantCluster) GetLinkDelay(*wire.Request) time.Duration { return 0 }
 
 func (*instantCluster) GetDelayReason(*wire.Request) string { return "" }
+
+func (*instantCluster) GetUnresolvedLock(*wire.Request) *wire.UnresolvedLock { return nil }

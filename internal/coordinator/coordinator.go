@@ -41,6 +41,8 @@ type Router interface {
 	GetLinkDelay(request *wire.Request) time.Duration
 	// GetDelayReason returns why a leader delays the pending call of request, or "".
 	GetDelayReason(request *wire.Request) string
+	// GetUnresolvedLock returns the lock that the latest BLOCKED response to the pending call of request has named, or nil.
+	GetUnresolvedLock(request *wire.Request) *wire.UnresolvedLock
 	// IsUnreachable reports whether the search for the leader of group keeps failing.
 	IsUnreachable(group keyspace.GroupID) bool
 	// CheckReplacement returns a failure if another cluster has taken the place of the router's.

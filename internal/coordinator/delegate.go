@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -222,9 +223,10 @@ func (d *Delegate) checkProgress() {
 			running.isExpired = true
 			d.coordinator.router.Cancel(running.forwarded)
 		case age >= progressInterval && running.commit != nil:
-			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, Message: running.commit.getDelayReason()})
+			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, Message: running.commit.getDelayReason(), UnresolvedLock: running.commit.findUnresolvedLock()})
 		case age >= progressInterval:
-			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, Message: d.coordinator.router.GetDelayReason(running.forwarded)})
+			router, request := d.coordinator.router, running.forwarded
+			running.Fail(&wire.Error{Code: wire.ErrorCode_QUEUED, Message: router.GetDelayReason(request), UnresolvedLock: router.GetUnresolvedLock(request)})
 		}
 	}
 	for m := range d.coordinator.commits.iterate {
@@ -232,6 +234,17 @@ func (d *Delegate) checkProgress() {
 	}
 	d.isCheckScheduled = false
 	d.scheduleCheck()
+}
+
+// findUnresolvedLock returns a lock that m waits for, and whose primary only the client may reach, or nil.
+func (m *commit) findUnresolvedLock() (lock *wire.UnresolvedLock) {
+	for index := range m.participants {
+		lock = cmp.Or(lock, m.router.GetUnresolvedLock(&m.participants[index].request))
+	}
+	for request := range m.pendingChecks.iterate {
+		lock = cmp.Or(lock, m.router.GetUnresolvedLock(request))
+	}
+	return lock
 }
 
 // failIfAborted asks the primary if that is due. A client that gives up aborts its commit there, and the

@@ -297,3 +297,5 @@ func (h *harness) reachCommit() (*Txn, *result, Task) {
 func (h *harness) GetLinkDelay(*wire.Request) time.Duration { return 0 }
 
 func (*harness) GetDelayReason(*wire.Request) string { return "" }
+
+func (*harness) GetUnresolvedLock(*wire.Request) *wire.UnresolvedLock { return nil }

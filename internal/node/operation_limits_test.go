@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -28,36 +27,6 @@ func TestTransactionsOutlastALosslessRecover(t *testing.T) {
 		}
 		knownbug.Expect(t, violation)
 	}
-}
-
-// See journal/bug-expired-lock-behind-a-partition.md.
-func TestExpiredLockIsResolvedWithoutALinkBetweenItsShards(t *testing.T) {
-	c := startSettlementCluster(t)
-	var txn *coordinator.Txn
-	require.NoError(t, c.awaitResult(func(done func(error)) {
-		txn = c.coordinator.Begin(coordinator.Options{Primary: c.findKey(1), LockTTL: 5 * time.Second}, done)
-	}))
-	c.putKeys(txn, 1, 2)
-	require.NoError(t, c.awaitResult(func(done func(error)) { txn.Prepare(done) }))
-	groups := c.getNode(1).ClusterMap().Groups
-	isMember := func(address string, shard int) bool {
-		return slices.ContainsFunc(groups[shard].NodeIds, func(nodeID uint32) bool { return getAddress(int(nodeID)) == address })
-	}
-	c.isPartitioned = func(first, second string) bool { return isMember(first, 1) && isMember(second, 2) }
-	c.scheduler.Advance(10 * time.Second)
-	reader := c.beginTxn()
-	_, err := c.readKey(reader, 1)
-	require.NoError(t, err, "the primary lock has expired")
-
-	read, err := reader.NewRead([][]byte{c.findKey(2)})
-	require.NoError(t, err)
-	violation := errors.New("the read of the secondary key still waits after 30 s")
-	read.Fetch(func(err error) { violation = err })
-	c.scheduler.Advance(30 * time.Second)
-	knownbug.Expect(t, violation)
-
-	c.isPartitioned = nil
-	require.Empty(t, c.listWrittenShards(c.beginTxn()))
 }
 
 // See journal/bug-dead-seed-under-an-alias-blocks-a-join.md.

@@ -40,7 +40,8 @@ type call struct {
 	onLockWait       func() // See NotifyOnLockWait.
 	onResend         func() // See NotifyOnResend.
 
-	delayReason string // See GetDelayReason.
+	delayReason    string               // See GetDelayReason.
+	unresolvedLock *wire.UnresolvedLock // See GetUnresolvedLock.
 
 	upload    upload
 	linkDelay time.Duration // Extends timeout. See updateLinkDelay.
@@ -127,10 +128,12 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 				call.resendAt = 0 // The next response follows within rpc.MaxWait.
 				call.recordLockWait()
 			}
+			lock := response.Error.UnresolvedLock.CloneVT()
 			if code == wire.ErrorCode_BLOCKED {
-				call.upload = upload{}
+				call.upload, call.unresolvedLock = upload{}, lock
 				r.dispatch(call)
 			}
+			r.resolveLock(lock)
 		}
 	default:
 		if isCurrentCopy {

@@ -68,6 +68,7 @@ type Router struct {
 	responseTimes    map[string]time.Duration    // Of the latest response from each address.
 	latestResponder  string
 	linkProbes       map[string]*linkProbes // By address.
+	lockQueries      map[uint64]bool        // By the start timestamp of the lock. See resolveLock.
 }
 
 var _ rpc.Caller = (*Router)(nil)
@@ -87,6 +88,7 @@ func New(config Config) *Router {
 		relayRepingTimes: map[relayPath]time.Duration{},
 		responseTimes:    map[string]time.Duration{},
 		linkProbes:       map[string]*linkProbes{},
+		lockQueries:      map[uint64]bool{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -85,6 +86,18 @@ func (l *leader) resolve(txn *preparedTxn) {
 			l.wakeWaitingScans(txn)
 		}
 	})
+}
+
+// describeUnresolvedLock returns nil unless a whole query for txn has timed out. The waiters' queries would add to the load of a slow primary.
+func (l *leader) describeUnresolvedLock(txn *preparedTxn) *wire.UnresolvedLock {
+	if txn.Leader.isDeciding || !txn.Leader.timer.IsUnansweredFor(resolver.QueryTimeout, l.config.Loop.Now()) {
+		return nil
+	}
+	id := txn.ID()
+	return &wire.UnresolvedLock{
+		Shard: l.config.Group, PrimaryShard: keyspace.LocateKey(id.Primary, l.config.ShardCount), StartTs: id.StartTS,
+		Primary: slices.Clone(id.Primary), Participants: slices.Clone(txn.Prewrite.Participants), IsExpired: l.isExpired(txn),
+	}
 }
 
 func (l *leader) completeResolution(txn *preparedTxn, response *wire.Response) {

@@ -30,7 +30,7 @@ func (l *leader) sweep() {
 		if len(txn.Leader.waiters) > 0 {
 			l.reportLockWaits(txn)
 			l.lendPriority(txn)
-			l.expireWaiters(&txn.Leader.waiters)
+			l.expireLockWaiters(&txn.Leader.waiters, l.describeUnresolvedLock(txn))
 		}
 		l.resolve(txn)
 	}

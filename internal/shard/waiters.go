@@ -121,7 +121,10 @@ func (l *leader) isLasting(holder *preparedTxn) bool {
 }
 
 // expireWaiters answers BLOCKED to those of waiters whose deadline has passed.
-func (l *leader) expireWaiters(waiters *[]request) {
+func (l *leader) expireWaiters(waiters *[]request) { l.expireLockWaiters(waiters, nil) }
+
+// expireLockWaiters is expireWaiters with a wire.Error.UnresolvedLock, which may be nil.
+func (l *leader) expireLockWaiters(waiters *[]request, unresolved *wire.UnresolvedLock) {
 	*waiters = slices.DeleteFunc(*waiters, func(r request) bool {
 		if r.deadline > l.config.Loop.Now() {
 			return false
@@ -130,7 +133,9 @@ func (l *leader) expireWaiters(waiters *[]request) {
 		if r.isDropped() {
 			l.queueRepeat(r)
 		} else if !l.failIfWithdrawn(r) {
-			r.Fail(rpc.Errorf(wire.ErrorCode_BLOCKED, "waited %v on shard %d", rpc.MaxWait, l.config.Group))
+			failure := rpc.Errorf(wire.ErrorCode_BLOCKED, "waited %v on shard %d", rpc.MaxWait, l.config.Group)
+			failure.UnresolvedLock = unresolved
+			r.Fail(failure)
 		}
 		return true
 	})

@@ -1305,9 +1305,11 @@ type Error struct {
 	// With NOT_LEADER, the address of the presumed leader. Empty if the node knows none.
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	// With QUEUED: the request waits for a lock, and so causes no load. For a commit, the lock is a lasting one.
-	IsLockWait    bool `protobuf:"varint,5,opt,name=is_lock_wait,json=isLockWait,proto3" json:"is_lock_wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLockWait bool `protobuf:"varint,5,opt,name=is_lock_wait,json=isLockWait,proto3" json:"is_lock_wait,omitempty"`
+	// With BLOCKED or QUEUED: the lock that the request waits for, if the leader gets no answer from its primary.
+	UnresolvedLock *UnresolvedLock `protobuf:"bytes,6,opt,name=unresolved_lock,json=unresolvedLock,proto3" json:"unresolved_lock,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1371,6 +1373,99 @@ func (x *Error) GetLeaderAddress() string {
 func (x *Error) GetIsLockWait() bool {
 	if x != nil {
 		return x.IsLockWait
+	}
+	return false
+}
+
+func (x *Error) GetUnresolvedLock() *UnresolvedLock {
+	if x != nil {
+		return x.UnresolvedLock
+	}
+	return nil
+}
+
+// UnresolvedLock asks its recipient to query the primary, and to send the decision to shard.
+type UnresolvedLock struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	PrimaryShard uint32                 `protobuf:"varint,2,opt,name=primary_shard,json=primaryShard,proto3" json:"primary_shard,omitempty"`
+	StartTs      uint64                 `protobuf:"varint,3,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	Primary      []byte                 `protobuf:"bytes,4,opt,name=primary,proto3" json:"primary,omitempty"`
+	Participants []uint32               `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// The query is an Abort, and otherwise a GetStatus.
+	IsExpired     bool `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnresolvedLock) Reset() {
+	*x = UnresolvedLock{}
+	mi := &file_wire_frame_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnresolvedLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnresolvedLock) ProtoMessage() {}
+
+func (x *UnresolvedLock) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_frame_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnresolvedLock.ProtoReflect.Descriptor instead.
+func (*UnresolvedLock) Descriptor() ([]byte, []int) {
+	return file_wire_frame_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UnresolvedLock) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *UnresolvedLock) GetPrimaryShard() uint32 {
+	if x != nil {
+		return x.PrimaryShard
+	}
+	return 0
+}
+
+func (x *UnresolvedLock) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *UnresolvedLock) GetPrimary() []byte {
+	if x != nil {
+		return x.Primary
+	}
+	return nil
+}
+
+func (x *UnresolvedLock) GetParticipants() []uint32 {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *UnresolvedLock) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
 	}
 	return false
 }
@@ -1466,14 +1561,23 @@ const file_wire_frame_proto_rawDesc = "" +
 	"\x05cause\x18\x03 \x01(\v2\x13.primakv.wire.ErrorR\x05cause\x12\x1f\n" +
 	"\vcause_group\x18\x04 \x01(\rR\n" +
 	"causeGroup\x12\x1b\n" +
-	"\tunused_ts\x18\x05 \x01(\x04R\bunusedTs\"\xa9\x01\n" +
+	"\tunused_ts\x18\x05 \x01(\x04R\bunusedTs\"\xf0\x01\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.primakv.wire.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12 \n" +
 	"\fis_lock_wait\x18\x05 \x01(\bR\n" +
-	"isLockWait*\xa0\x03\n" +
+	"isLockWait\x12E\n" +
+	"\x0funresolved_lock\x18\x06 \x01(\v2\x1c.primakv.wire.UnresolvedLockR\x0eunresolvedLock\"\xc3\x01\n" +
+	"\x0eUnresolvedLock\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
+	"\rprimary_shard\x18\x02 \x01(\rR\fprimaryShard\x12\x19\n" +
+	"\bstart_ts\x18\x03 \x01(\x04R\astartTs\x12\x18\n" +
+	"\aprimary\x18\x04 \x01(\fR\aprimary\x12\"\n" +
+	"\fparticipants\x18\x05 \x03(\rR\fparticipants\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x06 \x01(\bR\tisExpired*\xa0\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1515,7 +1619,7 @@ func file_wire_frame_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_frame_proto_goTypes = []any{
 	(ErrorCode)(0),                     // 0: primakv.wire.ErrorCode
 	(*Frame)(nil),                      // 1: primakv.wire.Frame
@@ -1526,101 +1630,103 @@ var file_wire_frame_proto_goTypes = []any{
 	(*ForwardRequest)(nil),             // 6: primakv.wire.ForwardRequest
 	(*DelegateCommitResponse)(nil),     // 7: primakv.wire.DelegateCommitResponse
 	(*Error)(nil),                      // 8: primakv.wire.Error
-	(*RaftMessage)(nil),                // 9: primakv.wire.RaftMessage
-	(*ReadRequest)(nil),                // 10: primakv.wire.ReadRequest
-	(*ScanRequest)(nil),                // 11: primakv.wire.ScanRequest
-	(*PrewriteRequest)(nil),            // 12: primakv.wire.PrewriteRequest
-	(*ValidateRequest)(nil),            // 13: primakv.wire.ValidateRequest
-	(*CommitRequest)(nil),              // 14: primakv.wire.CommitRequest
-	(*FinalizeRequest)(nil),            // 15: primakv.wire.FinalizeRequest
-	(*AbortRequest)(nil),               // 16: primakv.wire.AbortRequest
-	(*GetStatusRequest)(nil),           // 17: primakv.wire.GetStatusRequest
-	(*InspectLockRequest)(nil),         // 18: primakv.wire.InspectLockRequest
-	(*HeartbeatRequest)(nil),           // 19: primakv.wire.HeartbeatRequest
-	(*AcquireSpansRequest)(nil),        // 20: primakv.wire.AcquireSpansRequest
-	(*ReleaseSpansRequest)(nil),        // 21: primakv.wire.ReleaseSpansRequest
-	(*InheritPriorityRequest)(nil),     // 22: primakv.wire.InheritPriorityRequest
-	(*ReportConflictRequest)(nil),      // 23: primakv.wire.ReportConflictRequest
-	(*ReleaseReservationsRequest)(nil), // 24: primakv.wire.ReleaseReservationsRequest
-	(*ConfirmReservationsRequest)(nil), // 25: primakv.wire.ConfirmReservationsRequest
-	(*ListLocksRequest)(nil),           // 26: primakv.wire.ListLocksRequest
-	(*WatchRequest)(nil),               // 27: primakv.wire.WatchRequest
-	(*FenceRequest)(nil),               // 28: primakv.wire.FenceRequest
-	(*SettlementRequest)(nil),          // 29: primakv.wire.SettlementRequest
-	(*DelegateCommitRequest)(nil),      // 30: primakv.wire.DelegateCommitRequest
-	(*GetTimestampsRequest)(nil),       // 31: primakv.wire.GetTimestampsRequest
-	(*PinRequest)(nil),                 // 32: primakv.wire.PinRequest
-	(*RestoreState)(nil),               // 33: primakv.wire.RestoreState
-	(*GetClusterMapRequest)(nil),       // 34: primakv.wire.GetClusterMapRequest
-	(*AdminRequest)(nil),               // 35: primakv.wire.AdminRequest
-	(*ReadResponse)(nil),               // 36: primakv.wire.ReadResponse
-	(*ScanResponse)(nil),               // 37: primakv.wire.ScanResponse
-	(*TxnStatus)(nil),                  // 38: primakv.wire.TxnStatus
-	(*GetTimestampsResponse)(nil),      // 39: primakv.wire.GetTimestampsResponse
-	(*ListLocksResponse)(nil),          // 40: primakv.wire.ListLocksResponse
-	(*ClusterMap)(nil),                 // 41: primakv.wire.ClusterMap
-	(*AdminResponse)(nil),              // 42: primakv.wire.AdminResponse
-	(*WatchResponse)(nil),              // 43: primakv.wire.WatchResponse
-	(*FenceResponse)(nil),              // 44: primakv.wire.FenceResponse
-	(*SettlementResponse)(nil),         // 45: primakv.wire.SettlementResponse
-	(*InferredLoop)(nil),               // 46: primakv.wire.InferredLoop
-	(TxnState)(0),                      // 47: primakv.wire.TxnState
+	(*UnresolvedLock)(nil),             // 9: primakv.wire.UnresolvedLock
+	(*RaftMessage)(nil),                // 10: primakv.wire.RaftMessage
+	(*ReadRequest)(nil),                // 11: primakv.wire.ReadRequest
+	(*ScanRequest)(nil),                // 12: primakv.wire.ScanRequest
+	(*PrewriteRequest)(nil),            // 13: primakv.wire.PrewriteRequest
+	(*ValidateRequest)(nil),            // 14: primakv.wire.ValidateRequest
+	(*CommitRequest)(nil),              // 15: primakv.wire.CommitRequest
+	(*FinalizeRequest)(nil),            // 16: primakv.wire.FinalizeRequest
+	(*AbortRequest)(nil),               // 17: primakv.wire.AbortRequest
+	(*GetStatusRequest)(nil),           // 18: primakv.wire.GetStatusRequest
+	(*InspectLockRequest)(nil),         // 19: primakv.wire.InspectLockRequest
+	(*HeartbeatRequest)(nil),           // 20: primakv.wire.HeartbeatRequest
+	(*AcquireSpansRequest)(nil),        // 21: primakv.wire.AcquireSpansRequest
+	(*ReleaseSpansRequest)(nil),        // 22: primakv.wire.ReleaseSpansRequest
+	(*InheritPriorityRequest)(nil),     // 23: primakv.wire.InheritPriorityRequest
+	(*ReportConflictRequest)(nil),      // 24: primakv.wire.ReportConflictRequest
+	(*ReleaseReservationsRequest)(nil), // 25: primakv.wire.ReleaseReservationsRequest
+	(*ConfirmReservationsRequest)(nil), // 26: primakv.wire.ConfirmReservationsRequest
+	(*ListLocksRequest)(nil),           // 27: primakv.wire.ListLocksRequest
+	(*WatchRequest)(nil),               // 28: primakv.wire.WatchRequest
+	(*FenceRequest)(nil),               // 29: primakv.wire.FenceRequest
+	(*SettlementRequest)(nil),          // 30: primakv.wire.SettlementRequest
+	(*DelegateCommitRequest)(nil),      // 31: primakv.wire.DelegateCommitRequest
+	(*GetTimestampsRequest)(nil),       // 32: primakv.wire.GetTimestampsRequest
+	(*PinRequest)(nil),                 // 33: primakv.wire.PinRequest
+	(*RestoreState)(nil),               // 34: primakv.wire.RestoreState
+	(*GetClusterMapRequest)(nil),       // 35: primakv.wire.GetClusterMapRequest
+	(*AdminRequest)(nil),               // 36: primakv.wire.AdminRequest
+	(*ReadResponse)(nil),               // 37: primakv.wire.ReadResponse
+	(*ScanResponse)(nil),               // 38: primakv.wire.ScanResponse
+	(*TxnStatus)(nil),                  // 39: primakv.wire.TxnStatus
+	(*GetTimestampsResponse)(nil),      // 40: primakv.wire.GetTimestampsResponse
+	(*ListLocksResponse)(nil),          // 41: primakv.wire.ListLocksResponse
+	(*ClusterMap)(nil),                 // 42: primakv.wire.ClusterMap
+	(*AdminResponse)(nil),              // 43: primakv.wire.AdminResponse
+	(*WatchResponse)(nil),              // 44: primakv.wire.WatchResponse
+	(*FenceResponse)(nil),              // 45: primakv.wire.FenceResponse
+	(*SettlementResponse)(nil),         // 46: primakv.wire.SettlementResponse
+	(*InferredLoop)(nil),               // 47: primakv.wire.InferredLoop
+	(TxnState)(0),                      // 48: primakv.wire.TxnState
 }
 var file_wire_frame_proto_depIdxs = []int32{
 	3,  // 0: primakv.wire.Frame.requests:type_name -> primakv.wire.Request
 	5,  // 1: primakv.wire.Frame.responses:type_name -> primakv.wire.Response
-	9,  // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
+	10, // 2: primakv.wire.Frame.raft_messages:type_name -> primakv.wire.RaftMessage
 	2,  // 3: primakv.wire.Frame.sender:type_name -> primakv.wire.SenderIdentity
-	10, // 4: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
-	11, // 5: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
-	12, // 6: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
-	13, // 7: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
-	14, // 8: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
-	15, // 9: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
-	16, // 10: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
-	17, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
-	18, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
-	19, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
-	20, // 14: primakv.wire.Request.acquire_spans:type_name -> primakv.wire.AcquireSpansRequest
-	21, // 15: primakv.wire.Request.release_spans:type_name -> primakv.wire.ReleaseSpansRequest
-	22, // 16: primakv.wire.Request.inherit_priority:type_name -> primakv.wire.InheritPriorityRequest
-	23, // 17: primakv.wire.Request.report_conflict:type_name -> primakv.wire.ReportConflictRequest
-	24, // 18: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
-	25, // 19: primakv.wire.Request.confirm_reservations:type_name -> primakv.wire.ConfirmReservationsRequest
-	26, // 20: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
-	27, // 21: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
-	28, // 22: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
-	29, // 23: primakv.wire.Request.settlement:type_name -> primakv.wire.SettlementRequest
+	11, // 4: primakv.wire.Request.read:type_name -> primakv.wire.ReadRequest
+	12, // 5: primakv.wire.Request.scan:type_name -> primakv.wire.ScanRequest
+	13, // 6: primakv.wire.Request.prewrite:type_name -> primakv.wire.PrewriteRequest
+	14, // 7: primakv.wire.Request.validate:type_name -> primakv.wire.ValidateRequest
+	15, // 8: primakv.wire.Request.commit:type_name -> primakv.wire.CommitRequest
+	16, // 9: primakv.wire.Request.finalize:type_name -> primakv.wire.FinalizeRequest
+	17, // 10: primakv.wire.Request.abort:type_name -> primakv.wire.AbortRequest
+	18, // 11: primakv.wire.Request.get_status:type_name -> primakv.wire.GetStatusRequest
+	19, // 12: primakv.wire.Request.inspect_lock:type_name -> primakv.wire.InspectLockRequest
+	20, // 13: primakv.wire.Request.heartbeat:type_name -> primakv.wire.HeartbeatRequest
+	21, // 14: primakv.wire.Request.acquire_spans:type_name -> primakv.wire.AcquireSpansRequest
+	22, // 15: primakv.wire.Request.release_spans:type_name -> primakv.wire.ReleaseSpansRequest
+	23, // 16: primakv.wire.Request.inherit_priority:type_name -> primakv.wire.InheritPriorityRequest
+	24, // 17: primakv.wire.Request.report_conflict:type_name -> primakv.wire.ReportConflictRequest
+	25, // 18: primakv.wire.Request.release_reservations:type_name -> primakv.wire.ReleaseReservationsRequest
+	26, // 19: primakv.wire.Request.confirm_reservations:type_name -> primakv.wire.ConfirmReservationsRequest
+	27, // 20: primakv.wire.Request.list_locks:type_name -> primakv.wire.ListLocksRequest
+	28, // 21: primakv.wire.Request.watch:type_name -> primakv.wire.WatchRequest
+	29, // 22: primakv.wire.Request.fence:type_name -> primakv.wire.FenceRequest
+	30, // 23: primakv.wire.Request.settlement:type_name -> primakv.wire.SettlementRequest
 	6,  // 24: primakv.wire.Request.forward:type_name -> primakv.wire.ForwardRequest
-	30, // 25: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
-	31, // 26: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
-	32, // 27: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
-	33, // 28: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
+	31, // 25: primakv.wire.Request.delegate_commit:type_name -> primakv.wire.DelegateCommitRequest
+	32, // 26: primakv.wire.Request.get_timestamps:type_name -> primakv.wire.GetTimestampsRequest
+	33, // 27: primakv.wire.Request.pin:type_name -> primakv.wire.PinRequest
+	34, // 28: primakv.wire.Request.set_restore_state:type_name -> primakv.wire.RestoreState
 	4,  // 29: primakv.wire.Request.ping:type_name -> primakv.wire.PingRequest
-	34, // 30: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
-	35, // 31: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
+	35, // 30: primakv.wire.Request.get_cluster_map:type_name -> primakv.wire.GetClusterMapRequest
+	36, // 31: primakv.wire.Request.admin:type_name -> primakv.wire.AdminRequest
 	8,  // 32: primakv.wire.Response.error:type_name -> primakv.wire.Error
-	36, // 33: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
-	37, // 34: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
-	38, // 35: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
-	39, // 36: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
-	40, // 37: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
-	41, // 38: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
-	42, // 39: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
-	43, // 40: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
-	33, // 41: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
-	44, // 42: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
-	45, // 43: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
-	46, // 44: primakv.wire.Response.inferred_loop:type_name -> primakv.wire.InferredLoop
+	37, // 33: primakv.wire.Response.read:type_name -> primakv.wire.ReadResponse
+	38, // 34: primakv.wire.Response.scan:type_name -> primakv.wire.ScanResponse
+	39, // 35: primakv.wire.Response.status:type_name -> primakv.wire.TxnStatus
+	40, // 36: primakv.wire.Response.timestamps:type_name -> primakv.wire.GetTimestampsResponse
+	41, // 37: primakv.wire.Response.locks:type_name -> primakv.wire.ListLocksResponse
+	42, // 38: primakv.wire.Response.cluster_map:type_name -> primakv.wire.ClusterMap
+	43, // 39: primakv.wire.Response.admin:type_name -> primakv.wire.AdminResponse
+	44, // 40: primakv.wire.Response.watch:type_name -> primakv.wire.WatchResponse
+	34, // 41: primakv.wire.Response.restore_state:type_name -> primakv.wire.RestoreState
+	45, // 42: primakv.wire.Response.fence:type_name -> primakv.wire.FenceResponse
+	46, // 43: primakv.wire.Response.settlement:type_name -> primakv.wire.SettlementResponse
+	47, // 44: primakv.wire.Response.inferred_loop:type_name -> primakv.wire.InferredLoop
 	7,  // 45: primakv.wire.Response.delegate_commit:type_name -> primakv.wire.DelegateCommitResponse
-	47, // 46: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
+	48, // 46: primakv.wire.DelegateCommitResponse.state:type_name -> primakv.wire.TxnState
 	8,  // 47: primakv.wire.DelegateCommitResponse.cause:type_name -> primakv.wire.Error
 	0,  // 48: primakv.wire.Error.code:type_name -> primakv.wire.ErrorCode
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 49: primakv.wire.Error.unresolved_lock:type_name -> primakv.wire.UnresolvedLock
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_frame_proto_init() }
@@ -1687,7 +1793,7 @@ func file_wire_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_frame_proto_rawDesc), len(file_wire_frame_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
