@@ -57,4 +57,8 @@ These figures precede the replication of the hashes. Medians of 300 to 600 calls
 Only the leader that logged a token has its content, so a commit that omits it aborts after a leader change. With all tokens, the registry aborted none of 1,361 during 10 restarts.
 A `Read` could register in parallel with its own requests. That was left out because a `Scan` cannot, and because a refused `Read`, as of an empty key, would then fail the commit.
 
+**Still open, and not attempted.** `TestNextLeaderCanCompleteACommitThatOmitsAToken` needs the contents in the log and the checkpoint. Each read could then write 64 KiB on every replica, without the admission
+that protects a full disk, and followers would take two thirds of the memory for contents, so more commits would abort without any fault. No replication helps a token above that size or the unregistered first read.
+Such an abort is safe: a leader that lacks a read cannot validate it, and the rerun registers all of its reads.
+
 **Tests.** `read_tracking_test.go` in `internal/gateway`, `registered_reads_test.go` in `internal/shard`, and package `readregistry`.
