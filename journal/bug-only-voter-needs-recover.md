@@ -36,6 +36,11 @@ The recipient is an active node without data of the group, preferably one that t
 **Cost.** No shard reopens until all have committed, so the cluster stays closed during these copies. Each node therefore sends and receives at most 1 GiB, the metadata group first.
 Without a bound, the fix would replace a possible outage during a long copy with a certain one. If the recipient dies before a third replica exists, the group needs `recover`, as any group of two does.
 
+The bound counts checkpoints, and not the log since. On real processes with 225 MB of values, one run each, the command took 0.9 s instead of 0.3 s. A pause of 3 s directly after it stopped the cluster before the fix, and not with it.
+
+The first version hung with all shards closed if the copy was the first to read a damaged table. While the seal waits, the run now asks the sources for damage, and repeats the seal without those shards
+(`TestDamageThatACopyFindsKeepsNoOtherShardClosed`). Such a shard stays closed, as it does if the damage is known earlier.
+
 `status` recognizes the single voter beside recovering learners, and prints the command with `--confirm-current`. `TestSingleVoterBesideARecoveringLearnerNeedsARecovery` failed before.
 
 ## What remains

@@ -44,7 +44,7 @@ func (r *Run) checkDiskSpace(plan *Plan) error {
 func measureSnapshotDemand(plan *Plan, nodeID uint32) (demand snapshotDemand) {
 	for _, group := range plan.Groups {
 		index := slices.IndexFunc(group.SnapshotRecipients, func(replica Replica) bool { return keyspace.GetNodeID(replica.ReplicaId) == nodeID })
-		if index >= 0 && 2*len(group.SnapshotRecipients) >= len(group.Restart.Voters) {
+		if index >= 0 && group.needsSnapshot() {
 			newBytes, oldBytes := group.Source.SnapshotBytes, group.SnapshotRecipients[index].SnapshotBytes
 			demand.groups = append(demand.groups, group.Restart.Group)
 			demand.growthBytes, demand.overlapBytes = demand.growthBytes+max(newBytes-oldBytes, 0), max(demand.overlapBytes, min(newBytes, oldBytes))

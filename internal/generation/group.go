@@ -30,6 +30,8 @@ type GroupPlan struct {
 	Intact []Replica
 	// SnapshotRecipients holds the voters that lack an entry which the source has truncated.
 	SnapshotRecipients []Replica
+	// HasEmptyVoter means that the second of two voters has no data. See second_voter.go.
+	HasEmptyVoter bool
 	// RolledBackNodeIDs holds the nodes of the members whose logs end before an entry that all members have acknowledged.
 	RolledBackNodeIDs []uint32
 }
@@ -60,6 +62,11 @@ func PlanGroup(replicas []Replica) GroupPlan {
 		}
 	}
 	return plan
+}
+
+// needsSnapshot reports whether the voters have no majority until the source has sent a snapshot.
+func (p GroupPlan) needsSnapshot() bool {
+	return p.HasEmptyVoter || 2*len(p.SnapshotRecipients) >= len(p.Restart.Voters)
 }
 
 // chooseSource returns the most recent of replicas that has the entry at committed. After the loss of a quorum, the log that

@@ -46,7 +46,7 @@ func (r *Run) inspect(done func(error)) {
 		if slices.Contains(lost, node) {
 			deadline = 0
 		}
-		r.callNode(node, &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Inspect{Inspect: true}}, deadline, func(failure *wire.Error) {
+		r.callNode(node, newInspectRequest(), deadline, func(failure *wire.Error) {
 			if failure != nil {
 				r.inspections[node.Id] = inspection{failure: failure}
 			}
@@ -169,6 +169,10 @@ func (r *Run) callNode(node *wire.Node, request *wire.RecoveryRequest, deadline 
 			done(failure)
 		}
 	})
+}
+
+func newInspectRequest() *wire.RecoveryRequest {
+	return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Inspect{Inspect: true}}
 }
 
 func wrapRecoveryRequest(request *wire.RecoveryRequest) *wire.Request {

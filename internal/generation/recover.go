@@ -85,6 +85,7 @@ type Run struct {
 	plan             *Plan                   // nil until the start.
 	promise          *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
 	settlement       *settlement.Settlement  // nil until all survivors have started the generation.
+	isSealing        bool                    // The settlement is in its first step.
 }
 
 // Recover starts a run, which calls done once. It must be called on config.Loop.

@@ -67,6 +67,7 @@ func (p *Plan) addSecondVoters(survivors []Survivor, replicasByGroup [][]Replica
 		})
 		budgetsByNodeID[source.Id] -= size
 		budgetsByNodeID[recipient.Id] -= size
+		p.Groups[index].HasEmptyVoter = true
 		// Every ID in the source's log has a lower incarnation, and every later one a higher.
 		restart.Voters = append(restart.Voters, keyspace.MakeReplicaID(group.Source.GetLast().GetIndex()+1, recipient.Id))
 	}

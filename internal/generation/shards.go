@@ -24,17 +24,59 @@ func listDamagedShards(status *wire.ClusterStatus) (shards []keyspace.GroupID) {
 
 // seal takes the oracle's floor from the first map that the metadata group commits in the generation.
 func (r *Run) seal() {
-	r.updateMetadata(new(wire.RecoveryUpdate), func() {
-		r.settlement = settlement.New(settlement.Config{
-			Loop: r.config.Loop, Caller: r.config.Router, ShardCount: len(r.newestMap.Groups) - 1, Generation: r.promise.Generation, OracleFloor: r.newestMap.OracleFloor,
-			AbsentShards: r.damagedShards, LossyShards: r.result.LossyShards, CommittedFloors: r.plan.CommittedFloors,
-			ClusterVersion: clusterversion.GetActive(r.newestMap),
-		})
-		r.settlement.Seal(r.continueAfter("seal", r.audit))
+	r.updateMetadata(new(wire.RecoveryUpdate), r.startSettlement)
+}
+
+func (r *Run) startSettlement() {
+	r.isSealing, r.settlement = true, settlement.New(settlement.Config{
+		Loop: r.config.Loop, Caller: r.config.Router, ShardCount: len(r.newestMap.Groups) - 1, Generation: r.promise.Generation, OracleFloor: r.newestMap.OracleFloor,
+		AbsentShards: r.damagedShards, LossyShards: r.result.LossyShards, CommittedFloors: r.plan.CommittedFloors,
+		ClusterVersion: clusterversion.GetActive(r.newestMap),
+	})
+	r.settlement.Seal(r.continueAfter("seal", r.audit))
+	if clusterversion.GetActive(r.newestMap) >= clusterversion.Version5 { // See checkReleases.
+		r.scheduleDamageCheck(r.settlement)
+	}
+}
+
+// scheduleDamageCheck repeats the seal without the shards whose source finds damage while it sends a snapshot that their first commit
+// needs. A seal decides nothing and is idempotent, so the run continues as if the inspection had shown that damage.
+func (r *Run) scheduleDamageCheck(current *settlement.Settlement) {
+	isSealing := func() bool { return r.done != nil && r.isSealing && r.settlement == current }
+	r.config.Loop.After(attemptTimeout, func() {
+		if !isSealing() {
+			return
+		}
+		for _, node := range r.survivors {
+			listWaitingShards := func() []keyspace.GroupID {
+				return slices.DeleteFunc(current.ListPendingShards(), func(shard keyspace.GroupID) bool {
+					group := r.plan.Groups[shard]
+					return !group.needsSnapshot() || keyspace.GetNodeID(group.Restart.SourceReplicaId) != node.Id
+				})
+			}
+			if len(listWaitingShards()) == 0 {
+				continue
+			}
+			r.config.Router.CallNode(node.Address, wrapRecoveryRequest(newInspectRequest()), attemptTimeout, func(response *wire.Response) {
+				replicas := response.GetAdmin().GetInspection().GetReport().GetReplicas()
+				shards := slices.DeleteFunc(listWaitingShards(), func(shard keyspace.GroupID) bool {
+					return !slices.ContainsFunc(replicas, func(replica *wire.ReplicaReport) bool {
+						return replica.Status.Group == shard && replica.Status.Damage != ""
+					})
+				})
+				if isSealing() && len(shards) > 0 {
+					current.Cancel()
+					r.damagedShards = mergeShards(r.damagedShards, shards)
+					r.startSettlement()
+				}
+			})
+		}
+		r.scheduleDamageCheck(current)
 	})
 }
 
 func (r *Run) audit() {
+	r.isSealing = false
 	r.settlement.Audit(r.config.VisitPartialTxn, func(report *wire.AuditReport, failure *wire.Error) {
 		r.continueAfter("audit", func() { r.handleAudit(report) })(failure)
 	})

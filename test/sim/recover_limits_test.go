@@ -47,3 +47,32 @@ func TestRestartBesideADeadNodeResumesInTimeUnderRandomFaults(t *testing.T) {
 		require.NoError(t, Run(seed, nil).Err, "seed %d", seed)
 	}
 }
+
+// Only the snapshot for the second voter reads the damaged table of shard 1.
+func TestDamageThatACopyFindsKeepsNoOtherShardClosed(t *testing.T) {
+	s := newSimulation(1, nil)
+	s.settings.startsWithTwoNodes, s.settings.nodeCount, s.settings.shardCount, s.settings.memoryLimit = false, 3, 2, 16<<10
+	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
+	require.NoError(t, s.createCluster())
+	writer := s.startClient()
+	writer.Post(writer.writeUncheckedKeys)
+	s.scheduler.Advance(5 * time.Second)
+	writer.kill(true)
+	lost, wiped, source := s.machines[0], s.machines[1], s.machines[2]
+	checkpoints := s.listCheckpoints(1)
+	lost.killProcess()
+	lost.isLost = true
+	wiped.crash()
+	wiped.wipeDisk()
+	wiped.start()
+	s.scheduler.Advance(20 * time.Second)
+	for _, c := range checkpoints {
+		if c.machine == source {
+			source.disk.engine.CorruptRange(c.space, []byte{1}, []byte{0xff})
+		}
+	}
+
+	_, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, lost)
+	require.ErrorContains(t, err, "the other shards serve, but damaged tables keep shard 1 closed")
+	require.NotZero(t, s.requestTimestamp())
+}
