@@ -2,9 +2,9 @@
 
 **Found by** the design of [demotion](continuous-trust.md), as its limit.
 
-**How it shows.** A shard of three replicas has no leader while two of them run. In one case, its leader restarts 1 s after another node's crash, or 30 s after another node's disk has hung. In the other, a partitioned node is demoted, and a voter dies before its promotion. The shard resumes when the dead node returns. A restart of the healthy follower beside the hung disk did not stop it.
+**How it shows.** A shard of three replicas has no leader while two of them run. In one case, its leader restarts 1 s after another node's crash. In the other, a partitioned node is demoted, and a voter dies before its promotion. The shard resumes when the dead node returns.
 
-**Cause.** A restarted voter may have an old disk, so an election needs both other voters until the dead one is demoted: after 2.8 s, or a minute for a hung disk. After a demotion, the majority is both remaining voters.
+**Cause.** A restarted voter may have an old disk, so an election needs both other voters until the dead one is demoted: after 2.8 s. After a demotion, the majority is both remaining voters.
 
 ## Why neither case can resume
 
@@ -12,8 +12,8 @@ Each is identical, for the two running nodes, to a run with one rolled-back disk
 
 **A restart before the demotion.** In run 1, node 3 crashes and node 1 restarts. In run 2, the messages to node 2 are late, nodes 1 and 3 commit a write, node 3 crashes, and node 1
 returns to a snapshot from before that write. Nodes 1 and 2 have the same disks and messages in both. A marker in memory tells the two apart only if the snapshot has left
-it out, and a clock only for a restart of under 2 s. Trust in markers [has lost writes](continuous-trust.md) for that reason. With a hung disk, node 3 still answers, so it
-could vote without syncing. But Raft needs its vote to be durable, and a node that forgets it after a crash would be a second lost disk.
+it out, and a clock only for a restart of under 2 s. Trust in markers [has lost writes](continuous-trust.md) for that reason. With a hung disk, node 3 still answers, so the runs differ,
+and that case is [fixed](bug-hung-voter-blocks-an-election.md).
 
 **A voter dies before the promotion.** Nodes 1 and 3 are a majority of the replicas, and node 1 has every committed entry, so this looks fixable. Suppose that they served without node 2:
 

@@ -157,7 +157,7 @@ func (r *replica) receiveVoteRequest(request *wire.RaftMessage) {
 		// Raft would repeat a vote for the same candidate, which may have forgotten that it led this term.
 		r.send(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE, To: request.From, Term: r.store.term, Reject: true})
 		return
-	case r.isSyncingVote():
+	case r.isSyncingVote() && !r.isNodeBlocked():
 		return
 	case isCandidateBehind && (!r.isVoter(r.id) || r.leaderID == 0 && r.hasUncommittedChangeThrough(request.Commit)):
 		r.adoptCommit(request)
@@ -184,6 +184,7 @@ func (r *replica) repeatsVoteForAnotherRun(request *wire.RaftMessage) bool {
 // stepVoteRequest passes request to Raft, and sends its response with the run ID of request. Raft's
 // responses do not name their requests, so no Ready may hold those of two.
 func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
+	needsDurableResponse := request.Type == wire.RaftMessageType_RAFT_VOTE || !r.isSyncingVote()
 	r.step(decodeMessage(request))
 	if !r.raft.HasReady() {
 		return
@@ -210,6 +211,8 @@ func (r *replica) stepVoteRequest(request *wire.RaftMessage) {
 		} else if !r.isVoter(r.id) {
 			r.describeCommit(vote)
 		}
-		r.runWhenDurable(func() { r.send(vote) })
+		if r.holdUnsyncedVote(vote); needsDurableResponse {
+			r.runWhenDurable(func() { r.send(vote) })
+		}
 	}
 }

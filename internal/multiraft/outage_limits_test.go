@@ -11,31 +11,16 @@ import (
 
 // See journal/bug-second-fault-before-a-demotion.md.
 func TestGroupResumesAfterARestartBeforeADemotion(t *testing.T) {
-	for name, injectFault := range map[string]func(c *testCluster){
-		"1 s after a crash": func(c *testCluster) {
-			c.crash(3)
-			c.Advance(time.Second)
-		},
-		"30 s after a disk hangs": func(c *testCluster) {
-			c.getNode(3).isSyncHung = true
-			c.write(0, 1)
-			c.Advance(30 * time.Second)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, Timing{}, 3, threeNodes)
-			c.write(0, 1)
-			injectFault(c)
-			c.killProcess(1)
-			c.start(1)
-			knownbug.Expect(t, c.checkServes())
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 1)
+	c.crash(3)
+	c.Advance(time.Second)
+	c.killProcess(1)
+	c.start(1)
+	knownbug.Expect(t, c.checkServes())
 
-			c.crash(3)
-			c.getNode(3).isSyncHung = false
-			c.start(3)
-			c.write(0, 1)
-		})
-	}
+	c.start(3)
+	c.write(0, 1)
 }
 
 // Nodes 1 and 3 are a connected majority of the replicas. See journal/bug-second-fault-before-a-demotion.md.

@@ -50,6 +50,8 @@ type replica struct {
 	voteWrite *syncBatch
 	// votedRunID is the run ID in the last vote request that the replica has granted, or 0.
 	votedRunID uint64
+	// unsyncedVote is nil, or a copy of the last granted vote or pre-vote that had to wait for a sync.
+	unsyncedVote *wire.RaftMessage
 	// isMarkingCommit means that tickCommitMarker waits for a sync.
 	isMarkingCommit bool
 
@@ -132,6 +134,7 @@ func (r *replica) tick() {
 	r.resumeApplying()
 	r.recordTickCommit()
 	r.tickCommitMarker()
+	r.tickUnsyncedVote()
 	r.tickOutage()
 	r.releasePings()
 	if r.leadership != nil {

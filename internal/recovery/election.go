@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -57,9 +58,15 @@ func (e *election) getRound(c Campaign) *round {
 func (s *State) HandleVote(vote *wire.RaftMessage, c Campaign) (winningVotes []*wire.RaftMessage, hasEnoughVotes bool) {
 	r := s.election.getRound(c)
 	switch {
-	case vote.Term != c.Term, c.IsPreVote != (vote.Type == wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE), r.votes.hasRun(vote.RunId):
+	case vote.Term != c.Term, c.IsPreVote != (vote.Type == wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE):
 		return nil, false
-	case vote.From != s.replica.ID && vote.Challenge != s.runID:
+	case slices.ContainsFunc(r.votes, func(other *wire.RaftMessage) bool {
+		return other.RunId == vote.RunId && (!isUnsynced(other) || isUnsynced(vote))
+	}):
+		return nil, false // Only a durable vote replaces an unsynced one of the same run.
+	case isUnsynced(vote) && !s.countsUnsyncedVotes():
+		return nil, false
+	case vote.From != s.replica.ID && cmp.Or(vote.UnsyncedChallenge, vote.Challenge) != s.runID:
 		return nil, false // An earlier run has campaigned in the same term, possibly with a longer log.
 	case !c.IsPreVote && vote.Trust != wire.ReplicaTrust_TRUST_CONFIRMED && !s.election.preVote.votes.hasRun(vote.RunId):
 		return nil, false // The other votes may precede the start of its sender.

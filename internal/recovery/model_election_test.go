@@ -60,7 +60,7 @@ func (m *modelSearch) startCampaign(s *modelState, id int, campaign modelCampaig
 	r = &next.replicas[id]
 	r.raiseFence(campaign.fence)
 	next.suspended.hasRestarted[number] = s.suspended.exists
-	r.term, r.vote, r.role = campaign.term, number, modelCandidate
+	r.term, r.vote, r.role, r.durable = campaign.term, number, modelCandidate, modelDurableVote{}
 	r.grants[number] = modelGrant{kind: m.decideGrant(s, *r, campaign), isCandidate: true}
 	m.visit(&next, modelStep{"replica %d campaigns in term %d", id, campaign.term})
 }
@@ -145,6 +145,8 @@ func (m *modelSearch) castVotes(s *modelState, id int) {
 			}
 			r.grants[number] = modelGrant{kind: kind}
 		}
+		r.durable = modelDurableVote{}
+		m.castUnsyncedVote(next, voterID, voter)
 		m.visit(&next, modelStep{"replica %d votes in term %d", voterID, campaign.term})
 	}
 }

@@ -20,6 +20,7 @@ func (m *modelSearch) restart(s modelState, id int, disk modelDisk) modelState {
 // them, so it may lose those that it has not committed.
 func (m *modelSearch) restartReplica(s *modelState, id int) {
 	r := &s.replicas[id]
+	m.forgetUnsyncedVote(s, id)
 	for disk := r.modelDisk; ; disk.last = s.getPrefix(disk.last, disk.last.index-1) {
 		if s.used.restarts < m.limits.restarts {
 			next := m.restart(*s, id, disk)

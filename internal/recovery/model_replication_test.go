@@ -92,7 +92,7 @@ func (m *modelSearch) acceptEntries(s *modelState, id int) {
 				break
 			}
 			follower.enterTerm(term)
-			follower.role, follower.isEmpty = modelFollower, false
+			follower.role, follower.isEmpty, follower.durable = modelFollower, false, modelDurableVote{}
 			if index > r.last.index || s.getPrefix(r.last, index) != position {
 				follower.setLast(position)
 			}

@@ -31,9 +31,10 @@ type modelSearch struct {
 	mutant         modelMutant
 	checksPlans    bool // It adds findUnsafePlan.
 	// overlapsWipes exceeds the fault model: disks are only wiped, but several at a time. The group may then stop.
-	overlapsWipes bool
-	hasMarkers    bool // With overlapsWipes, copies that are behind their markers overlap too.
-	movesNode     bool // See model_fence_test.go.
+	overlapsWipes    bool
+	hasMarkers       bool // With overlapsWipes, copies that are behind their markers overlap too.
+	hasUnsyncedVotes bool // See model_unsynced_vote_test.go.
+	movesNode        bool // See model_fence_test.go.
 
 	seed         maphash.Seed
 	fingerprints map[uint64]struct{}

@@ -92,6 +92,7 @@ type modelProcess struct {
 	modelDisk
 	role          modelRole
 	isRecovering  bool
+	durable       modelDurableVote        // Zero unless the term and the vote are unsynced.
 	targetIndexes [maxModelTerm + 1]uint8 // By term: 0, or the index in its leader's rejoin response.
 	// Only the movable node has the highest position of its log in this process, and the entry for which its rejoin waits.
 	reached, pendingFence logPosition

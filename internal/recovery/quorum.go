@@ -12,7 +12,7 @@ type tally struct {
 	trustedCount    int
 	recoveringCount int
 	emptyCount      int
-	staleCount      int // The voters with data that have set IsDiskStale.
+	staleCount      int // The voters with data that have set IsDiskStale, or have not synced their vote.
 }
 
 func (t tally) getMajority() int { return t.voterCount/2 + 1 }
@@ -29,12 +29,24 @@ func (t tally) isWon() bool {
 	return t.hasTrustedMajority() || t.trustedCount+t.recoveringCount+min(t.emptyCount+t.staleCount, 1) >= t.voterCount-t.getMajority()+2
 }
 
+func isUnsynced(vote *wire.RaftMessage) bool { return vote.UnsyncedChallenge != 0 }
+
+// countsUnsyncedVotes is true for three voters. An unsynced vote then wins only with the durable votes of both others, which are a
+// majority that remembers the term. Its own part is to refuse a log that lacks what its sender has acknowledged. The sender forgets
+// the vote only in a crash, after which it is recovering, and affects no quorum without one of the others that is not lost.
+func (s *State) countsUnsyncedVotes() bool {
+	sets := s.replica.ListVoterSets()
+	return len(sets) == 1 && len(sets[0]) == 3
+}
+
 // countVotes counts at most one of votes for each of voters.
 func (s *State) countVotes(votes messageList, voters []uint64) tally {
 	t := tally{voterCount: len(voters)}
 	for _, id := range voters {
 		switch index := slices.IndexFunc(votes, func(vote *wire.RaftMessage) bool { return vote.From == id }); {
 		case index < 0:
+		case isUnsynced(votes[index]):
+			t.staleCount++
 		case s.isSenderTrusted(votes[index]):
 			t.trustedCount++
 		case votes[index].Trust == wire.ReplicaTrust_TRUST_EMPTY:

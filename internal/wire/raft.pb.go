@@ -397,6 +397,8 @@ type RaftMessage struct {
 	MinRecipientTimeMs uint64 `protobuf:"varint,66,opt,name=min_recipient_time_ms,json=minRecipientTimeMs,proto3" json:"min_recipient_time_ms,omitempty"`
 	// In a probe, a rejoin response and some heartbeats: the clocks of the group's other members.
 	PeerClocks []*PeerClock `protobuf:"bytes,97,rep,name=peer_clocks,json=peerClocks,proto3" json:"peer_clocks,omitempty"`
+	// Replaces challenge in a vote or pre-vote response whose sender has not synced its log. Version 4 therefore ignores that response.
+	UnsyncedChallenge uint64 `protobuf:"fixed64,98,opt,name=unsynced_challenge,json=unsyncedChallenge,proto3" json:"unsynced_challenge,omitempty"`
 	// In an append: the entries through index. In a vote or pre-vote response: the sender's last entries within the
 	// candidate's log. In an append or heartbeat response: the sender's last entries, if they are of term.
 	Checksums *EntryChecksums `protobuf:"bytes,72,opt,name=checksums,proto3" json:"checksums,omitempty"`
@@ -716,6 +718,13 @@ func (x *RaftMessage) GetPeerClocks() []*PeerClock {
 		return x.PeerClocks
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetUnsyncedChallenge() uint64 {
+	if x != nil {
+		return x.UnsyncedChallenge
+	}
+	return 0
 }
 
 func (x *RaftMessage) GetChecksums() *EntryChecksums {
@@ -2053,7 +2062,7 @@ var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\x88\x0e\n" +
+	"\x0fwire/raft.proto\x12\fprimakv.wire\x1a\x11wire/health.proto\"\xb7\x0e\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -2104,7 +2113,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x14recipient_process_id\x18A \x01(\aR\x12recipientProcessId\x121\n" +
 	"\x15min_recipient_time_ms\x18B \x01(\x04R\x12minRecipientTimeMs\x128\n" +
 	"\vpeer_clocks\x18a \x03(\v2\x17.primakv.wire.PeerClockR\n" +
-	"peerClocks\x12:\n" +
+	"peerClocks\x12-\n" +
+	"\x12unsynced_challenge\x18b \x01(\x06R\x11unsyncedChallenge\x12:\n" +
 	"\tchecksums\x18H \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksums\x126\n" +
 	"\n" +
 	"read_round\x18P \x01(\v2\x17.primakv.wire.ReadRoundR\treadRound\x12-\n" +

@@ -61,6 +61,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.SenderTimeMs = m.SenderTimeMs
 	r.RecipientProcessId = m.RecipientProcessId
 	r.MinRecipientTimeMs = m.MinRecipientTimeMs
+	r.UnsyncedChallenge = m.UnsyncedChallenge
 	r.Checksums = m.Checksums.CloneVT()
 	r.ReadRound = m.ReadRound.CloneVT()
 	r.AcknowledgedIndex = m.AcknowledgedIndex
@@ -548,6 +549,14 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnsyncedChallenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnsyncedChallenge))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x91
 	}
 	if len(m.PeerClocks) > 0 {
 		for iNdEx := len(m.PeerClocks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2289,6 +2298,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UnsyncedChallenge != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3829,6 +3841,16 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 98:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsyncedChallenge", wireType)
+			}
+			m.UnsyncedChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsyncedChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8179,6 +8201,16 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 98:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsyncedChallenge", wireType)
+			}
+			m.UnsyncedChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsyncedChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
