@@ -99,6 +99,14 @@ function uncountAttempt(job) {
   return encodeJob(uncounted).length <= maxValueSize ? uncounted : { ...job, maxAttempts: job.maxAttempts && job.maxAttempts + 1 };
 }
 
+/**
+ * Recognizes what the maintenance of an earlier version, which writes no revocation list, makes of claimed in its last attempt.
+ * A failed attempt ends with a new readyAt, and a release changes attempt or maxAttempts.
+ */
+function isExpiredByRevocationOf(job, claimed) {
+  return encodeJob(job).equals(encodeJob({ ...claimed, state: State.dead, endedAt: job.endedAt }));
+}
+
 /** Returns whether a new transaction may succeed: after a full disk, or an outcome that has expired or is lost. */
 function isTemporary(error) {
   return error.isDiskFull || error.code === "out_of_range";
@@ -382,7 +390,7 @@ export class Queue {
       const storedExpiry = storedLease.readBigUInt64BE(leaseExpiryOffset); // A renewal may have committed.
       job = requeueOrExpire(job, now, now);
       mutations = [buildDelete(leaseKey), ...this.#buildMove(State.running, storedExpiry, job, partition)];
-    } else if (tokenOffset % tokenSize === revocationsHeaderSize) {
+    } else if (revocations.length ? tokenOffset % tokenSize === revocationsHeaderSize : isExpiredByRevocationOf(stored, claimed)) {
       const remaining = concatenateBytes(revocations.subarray(0, tokenOffset), revocations.subarray(tokenOffset + tokenSize));
       mutations = [remaining.length > revocationsHeaderSize ? buildPut(revocationsKey, remaining) : buildDelete(revocationsKey)];
       if (stored.state === State.dead && !canRunAt(stored, now) && canRunAt(job, now) && canRunAt(job, job.readyAt)) {

@@ -61,6 +61,13 @@ class Job:
     def is_overdue_at(self, now):
         return 0 < self.deadline < now
 
+    def is_expired_by_revocation_of(self, claimed):
+        """Recognizes what the maintenance of an earlier version, which writes no revocation list, makes of claimed in its last attempt.
+
+        A failed attempt ends with a new ready_at, and a release changes attempt or max_attempts.
+        """
+        return self == replace(claimed, state=DEAD, ended_at=self.ended_at)
+
     def uncount_attempt(self):
         """Keeps the fencing token, attempt + uncounted_claims. A record without space for the latter gets a further attempt."""
         uncounted = replace(self, attempt=self.attempt - 1, uncounted_claims=self.uncounted_claims + 1)
@@ -387,8 +394,8 @@ class Queue:
             stored_expiry = int.from_bytes(stored_lease[LEASE_EXPIRY], "big")  # A renewal may have committed.
             job = requeue_or_expire(job, now, now)
             mutations = [build_delete(lease_key), *self._build_move(RUNNING, stored_expiry, job, partition)]
-        elif lease.token in tokens:
-            tokens.remove(lease.token)
+        elif lease.token in tokens or (not tokens and stored.is_expired_by_revocation_of(lease.job)):
+            tokens = [token for token in tokens if token != lease.token]
             mutations = [build_put(revocations_key, REVOCATIONS_HEADER + b"".join(tokens)) if tokens else build_delete(revocations_key)]
             if stored.state == DEAD and not stored.can_run_at(now) and job.can_run_at(max(now, job.ready_at)):
                 job = replace(job, state=READY, ended_at=0)

@@ -123,20 +123,35 @@ func TestExampleWorkersKeepTheReleaseOfAnEarlierClaim(t *testing.T) {
 	})
 }
 
+// requireReleaseOfLastAttempt calls revoke before the worker gets the response to its claim of a job's only attempt.
+func (e interceptedExample) requireReleaseOfLastAttempt(revoke func(jobqueue.ID)) {
+	job := e.enqueueJob(jobqueue.Job{MaxAttempts: 1})
+	require.NotZero(e.t, e.requireSingleAttempt(func(call interceptedCall) {
+		if !call.isCommit(1) {
+			call.forward(call.writer)
+			return
+		}
+		response := httptest.NewRecorder()
+		call.forward(response)
+		revoke(job.ID)
+		call.writer.Header().Set("Content-Type", "application/json")
+		_, _ = response.Body.WriteTo(call.writer)
+	}))
+}
+
 func TestExampleWorkersReleaseARevokedClaim(t *testing.T) {
-	runForEachInterpreter(t, func(t *testing.T, e interceptedExample) {
-		job := e.enqueueJob(jobqueue.Job{MaxAttempts: 1})
-		require.NotZero(t, e.requireSingleAttempt(func(call interceptedCall) {
-			if !call.isCommit(1) {
-				call.forward(call.writer)
-				return
-			}
-			response := httptest.NewRecorder()
-			call.forward(response)
-			e.revokeLease(job.ID)
-			call.writer.Header().Set("Content-Type", "application/json")
-			_, _ = response.Body.WriteTo(call.writer)
-		}))
+	runForEachInterpreter(t, func(_ *testing.T, e interceptedExample) {
+		e.requireReleaseOfLastAttempt(e.revokeLease)
+	})
+}
+
+func TestExampleWorkersReleaseAClaimThatThePreviousReleaseRevoked(t *testing.T) {
+	runForEachInterpreter(t, func(_ *testing.T, e interceptedExample) {
+		e.requireReleaseOfLastAttempt(func(id jobqueue.ID) {
+			e.revokeLease(id)
+			// That release writes no revocation list.
+			e.commitInProxy(func(txn *primakv.Txn) error { return txn.Delete(layout.Keys(queuePrefix).AppendRevocations(nil, layout.ID(id))) })
+		})
 	})
 }
 
