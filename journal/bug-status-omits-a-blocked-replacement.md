@@ -9,3 +9,8 @@
 **Fix.** It also lists the groups with a member that is down, if a spare node is live but none has room. It does so before `--replace-after` has passed, when the operator can still add space in time. No cost at run time beyond a second layout per status.
 
 **Tests.** `TestStatusNamesAReplacementThatFitsNoDisk` failed without the fix. `TestStatusDoesNotBlameDisksForAMissingSpareNode` covers a cluster of three.
+
+## After `recover`
+
+**Found by** an independent tester (a model) of the operator's tools. `recover --lost` removes the dead member from the map, so its shards only lacked a replica, and `status` advised waiting for it indefinitely.
+The check now covers a missing replica too. `TestStatusNamesAMissingReplicaThatFitsNoDisk` failed without that.

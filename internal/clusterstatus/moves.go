@@ -35,12 +35,15 @@ func (d diagnoser) diagnoseDrain(group *wire.GroupStatus) diagnosis {
 	}
 }
 
-// diagnoseReplacement finds a member that is down and that --replace-after will not replace, for lack of disk space.
+// diagnoseReplacement finds a missing replica, or a member that is down, that placement will not replace for lack of disk space.
 func (d diagnoser) diagnoseReplacement(group *wire.GroupStatus) diagnosis {
 	if group.LeaderNodeId == 0 || !d.isReplacementBlocked[group.Group] {
 		return diagnosis{}
 	}
 	downIDs := slices.DeleteFunc(slices.Sorted(slices.Values(group.NodeIds)), func(nodeID uint32) bool { return d.isLive[nodeID] })
+	if len(downIDs) == 0 {
+		return diagnosis{"for lack of disk space, no live node can take another replica", "give the other nodes more disk space, or add a node"}
+	}
 	return diagnosis{
 		"for lack of disk space, no live node can take the replicas on " + d.nameNodes(downIDs),
 		"start the node that is down, give the others more disk space, or add a node; `node remove` needs that space too",

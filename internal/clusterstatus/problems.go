@@ -248,7 +248,7 @@ func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 		return diagnosis{fmt.Sprintf("the replicas on %s are catching up", d.nameNodes(nodeIDs)), action}
 	case !placement.IsSettled(group.NodeIds, GetLeader(group)):
 		return diagnosis{"a change of replicas is in progress", action}
-	case lacksReplicas(group, d.targetCount):
+	case lacksReplicas(group, d.targetCount) && !d.isReplacementBlocked[group.Group]:
 		return diagnosis{"more replicas have yet to be added", action}
 	default:
 		return diagnosis{}

@@ -38,7 +38,7 @@ func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 		return true
 	}
 	size := int64(candidate.incomingCount+1) * l.shardSize
-	margin := min(max(diskspace.GetFreeBytes(candidate.disk)-size, 0)/8, diskspace.MaxLogRetention)
+	margin := candidate.computeLogMargin(size)
 	for _, member := range g.members {
 		switch {
 		case member == excluded:
@@ -51,16 +51,48 @@ func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 	return diskspace.ProjectHeadroom(candidate.disk, size) >= margin
 }
 
+// countRepairBytes sets repairBytes and each ownRepairBytes.
+func (l *layout) countRepairBytes() {
+	for _, shard := range l.groups[1:] {
+		if shard.hasDownOrLeavingMember() || len(shard.members) < shardReplicaCount {
+			l.repairBytes += l.shardSize
+			for _, member := range shard.members {
+				member.ownRepairBytes += l.shardSize
+			}
+		}
+	}
+}
+
+// hasRoomBesideRepairs reports whether candidate can take a replica of the healthy group g, and then every replica that a
+// repair may assign to it. No move is ever undone to make room, so hasRoomFor must hold for those repairs with any margin.
+func (l *layout) hasRoomBesideRepairs(g *group, candidate *node) bool {
+	repairBytes := l.repairBytes - candidate.ownRepairBytes
+	if g.id == keyspace.MetadataGroup || repairBytes == 0 {
+		return true
+	}
+	size := int64(candidate.incomingCount+1)*l.shardSize + repairBytes
+	return diskspace.ProjectHeadroom(candidate.disk, size) >= candidate.computeLogMargin(size)
+}
+
+// computeLogMargin returns the most bytes of log that n retains after it stores size more bytes.
+func (n *node) computeLogMargin(size int64) int64 {
+	return min(max(diskspace.GetFreeBytes(n.disk)-size, 0)/8, diskspace.MaxLogRetention)
+}
+
 func (n *node) isBelowReserve() bool { return diskspace.GetLevel(n.disk) >= diskspace.Full }
 
-// FindBlockedReplacements reports for each group whether it has a dead member whose replica fits the disk of no spare node.
+// FindBlockedReplacements reports for each group whether the replica of a dead member, or one that it lacks, fits the disk of no spare node.
 func FindBlockedReplacements(clusterMap *wire.ClusterMap, observation Observation) []bool {
 	l := newLayout(clusterMap, observation)
 	isBlocked := make([]bool, len(l.groups))
 	for id, g := range l.groups {
-		index := slices.IndexFunc(g.members, func(member *node) bool { return member.isActive && member.isLeaving })
+		var deadMember *node
+		if index := slices.IndexFunc(g.members, func(member *node) bool { return member.isActive && member.isLeaving }); index >= 0 {
+			deadMember = g.members[index]
+		}
+		needsReplica := deadMember != nil || len(g.members) < GetReplicaCount(g.id, l.usableCount)
 		isSpare := func(n *node) bool { return n.isActive && n.isLive && !slices.Contains(g.members, n) }
-		isBlocked[id] = index >= 0 && slices.ContainsFunc(l.nodes, isSpare) && l.chooseNode(g, g.members[index]) == nil
+		isBlocked[id] = needsReplica && slices.ContainsFunc(l.nodes, isSpare) && l.chooseNode(g, deadMember) == nil
 	}
 	return isBlocked
 }

@@ -14,8 +14,10 @@ type layout struct {
 	groups      []*group
 	usableCount int   // The active nodes, after LimitNodeCount.
 	shardSize   int64 // The result of estimateShardSize.
+	repairBytes int64 // The size of the shards that lack a replica on a live, active node.
 	// toleratedConflicts lets two replicas share a zone or a host if there are too few to separate those of a shard.
 	toleratedConflicts conflicts
+	isBeforeVersion5   bool
 }
 
 // domain is a zone or a host.
@@ -33,6 +35,7 @@ type node struct {
 	replicaCount, leaderCount int
 	incomingCount             int             // The part of replicaCount that disk does not include yet.
 	writableShardCount        int             // The part of replicaCount whose shards have no member below its disk reserve.
+	ownRepairBytes            int64           // The part of layout.repairBytes whose shards have this node as a member.
 	disk                      *wire.DiskSpace // nil unless the node is live and its disk has a limit.
 }
 
@@ -43,7 +46,7 @@ type group struct {
 }
 
 func newLayout(clusterMap *wire.ClusterMap, observation Observation) *layout {
-	l := new(layout)
+	l := &layout{isBeforeVersion5: clusterversion.GetActive(clusterMap) < clusterversion.Version5}
 	var activeNodes, remainingNodes []*wire.Node
 	zones, hosts := make(map[string]*domain), make(map[string]*domain)
 	usableZones, usableHosts := make(map[*domain]bool), make(map[*domain]bool)
@@ -67,7 +70,7 @@ func newLayout(clusterMap *wire.ClusterMap, observation Observation) *layout {
 		l.nodes = append(l.nodes, n)
 	}
 	// To the status of an earlier release, a smaller metadata group would never be ready.
-	if l.usableCount = len(activeNodes); clusterversion.GetActive(clusterMap) >= clusterversion.Version5 {
+	if l.usableCount = len(activeNodes); !l.isBeforeVersion5 {
 		l.usableCount = LimitNodeCount(LimitNodeCount(l.usableCount, activeNodes), remainingNodes)
 		if len(remainingNodes) <= shardReplicaCount { // With 2 dead members of 5, the metadata group would tolerate no failure.
 			l.usableCount = min(l.usableCount, shardReplicaCount)
@@ -89,6 +92,7 @@ func newLayout(clusterMap *wire.ClusterMap, observation Observation) *layout {
 		l.groups = append(l.groups, g)
 	}
 	l.shardSize = l.estimateShardSize()
+	l.countRepairBytes()
 	return l
 }
 
@@ -152,6 +156,11 @@ func (l *layout) chooseNode(g *group, excluded *node) *node {
 		return nil
 	}
 	return best[skipCount%len(best)]
+}
+
+// hasDownOrLeavingMember reports whether a member of g is down or leaving.
+func (g *group) hasDownOrLeavingMember() bool {
+	return slices.ContainsFunc(g.members, func(member *node) bool { return !member.isLive || member.isLeaving })
 }
 
 // setMembers replaces the members of g and updates the counts.

@@ -211,7 +211,7 @@ func (n *node) getRemovalPriority() int {
 // improveMembers moves one replica of a healthy group, if that separates its replicas better, or
 // separates them as well and evens the replica counts. Among equal sources, it takes one that is below its disk reserve.
 func (l *layout) improveMembers(g *group) bool {
-	if slices.ContainsFunc(g.members, func(member *node) bool { return !member.isLive || member.isLeaving }) {
+	if g.hasDownOrLeavingMember() {
 		return false
 	}
 	var bestSource, bestTarget *node
@@ -222,8 +222,11 @@ func (l *layout) improveMembers(g *group) bool {
 		if target == nil {
 			return false
 		}
-		before, after := l.countConflicts(g, source, source), l.countConflicts(g, target, source)
-		gain := [...]int{before[0] - after[0], before[1] - after[1], source.replicaCount - target.replicaCount, 0}
+		if !l.hasRoomBesideRepairs(g, target) {
+			continue
+		}
+		separation := l.computeSeparationGain(g, source, target)
+		gain := [...]int{separation[0], separation[1], source.replicaCount - target.replicaCount, 0}
 		if source.isFull {
 			gain[3] = 1
 		}
@@ -238,6 +241,20 @@ func (l *layout) improveMembers(g *group) bool {
 		g.replaceMember(bestSource, bestTarget)
 	}
 	return bestSource != nil
+}
+
+// computeSeparationGain returns the conflicts that a move from source to target ends, or a negative count for those that it adds.
+//
+// An earlier release ignores two zones or hosts. Before version 5, they therefore prevent a move but cause none, so that
+// the status of either release finds no move pending in a cluster that the earlier one has balanced.
+func (l *layout) computeSeparationGain(g *group, source, target *node) (gain conflicts) {
+	before, after := l.countConflicts(g, source, source), l.countConflicts(g, target, source)
+	for index := range gain {
+		if gain[index] = before[index] - after[index]; l.isBeforeVersion5 && l.toleratedConflicts[index] > 0 {
+			gain[index] = min(gain[index], 0)
+		}
+	}
+	return gain
 }
 
 // improveLeader prefers another member as leader if the first is leaving, or if that evens the

@@ -98,3 +98,23 @@ func TestMetadataGroupOnFourRemainingNodesNeedsNoZone(t *testing.T) {
 		}
 	}
 }
+
+// The status of either release must agree with the nodes of the other on whether a move is pending.
+func TestTwoZonesAreSeparatedOnlyFromVersion5(t *testing.T) {
+	const onlyNodeOfZoneB = 5
+	evenMap := createMapInZones("aaaaa")
+	evenMap.Nodes[onlyNodeOfZoneB-1].Zone, evenMap.ClusterVersion = "b", clusterversion.Base
+	require.Nil(t, Rebalance(evenMap, observeSettled(evenMap, nil), testMaxMoves))
+
+	evenMap.ClusterVersion = clusterversion.Version5
+	separatedMap, _ := rebalanceFully(t, evenMap, nil)
+	require.Equal(t, len(separatedMap.Groups), countGroupsOn(separatedMap, onlyNodeOfZoneB))
+}
+
+func TestBalancingEmptiesNoZoneBeforeVersion5(t *testing.T) {
+	const onlyNodeOfZoneB = 4
+	clusterMap := createMapInZones("aaabc")
+	clusterMap.ClusterVersion = clusterversion.Base
+	clusterMap, _ = rebalanceFully(t, clusterMap, map[uint32]Health{5: Dead})
+	require.Equal(t, len(clusterMap.Groups), countGroupsOn(clusterMap, onlyNodeOfZoneB))
+}

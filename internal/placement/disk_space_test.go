@@ -1,0 +1,96 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/diskspace"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+const testShardSize = 100 << 20
+
+// diskCluster is a cluster whose nodes have equal disks.
+type diskCluster struct {
+	clusterMap *wire.ClusterMap
+	health     map[uint32]Health
+	totalBytes int64
+}
+
+// newDiskCluster returns 4 nodes with 24 shard replicas each, and disks that hold capacity replicas above their reserve.
+func newDiskCluster(capacity int64) *diskCluster {
+	reserveBytes, _ := diskspace.ComputeReserve(capacity*testShardSize, 0)
+	return &diskCluster{
+		clusterMap: topology{4, 1, 1, 32}.createMap(), health: map[uint32]Health{},
+		totalBytes: capacity*testShardSize + reserveBytes + testShardSize/2,
+	}
+}
+
+func (c *diskCluster) measureDisk(nodeID uint32) *wire.DiskSpace {
+	if c.health[nodeID] != Live {
+		return nil
+	}
+	space := &wire.DiskSpace{TotalBytes: c.totalBytes}
+	for _, shard := range c.clusterMap.Groups[1:] {
+		if slices.Contains(shard.NodeIds, nodeID) {
+			space.DataBytes += testShardSize
+		}
+	}
+	space.FreeBytes = c.totalBytes - space.DataBytes
+	space.ReserveBytes, _ = diskspace.ComputeReserve(space.DataBytes, 0)
+	return space
+}
+
+// observeCluster describes c after all its moves have finished.
+func (c *diskCluster) observeCluster() Observation {
+	observation := observeSettled(c.clusterMap, c.health)
+	observation.GetDisk = c.measureDisk
+	for _, assigned := range c.clusterMap.Groups {
+		var replicas []*wire.ReplicaStatus
+		for _, nodeID := range assigned.NodeIds {
+			if c.health[nodeID] == Live {
+				replicas = append(replicas, &wire.ReplicaStatus{ReplicaId: uint64(nodeID), VoterNodeIds: assigned.NodeIds})
+			}
+		}
+		observation.Replicas = append(observation.Replicas, replicas)
+	}
+	return observation
+}
+
+// completeMoves rebalances until no move is left, and requires that each node stays above its reserve.
+func (c *diskCluster) completeMoves(t *testing.T) {
+	t.Helper()
+	for range 1000 {
+		next := Rebalance(c.clusterMap, c.observeCluster(), testMaxMoves)
+		if next == nil {
+			return
+		}
+		c.clusterMap = next
+		for _, node := range next.Nodes {
+			require.Less(t, diskspace.GetLevel(c.measureDisk(node.Id)), diskspace.Full, "node %d", node.Id)
+		}
+	}
+	require.FailNow(t, "rebalancing does not end")
+}
+
+func TestBalancingLeavesRoomForTheReplicasOfANodeThatIsDown(t *testing.T) {
+	for capacity := int64(24); capacity <= 40; capacity++ {
+		c := newDiskCluster(capacity)
+		c.health[1] = Suspect
+		addNode(c.clusterMap, "0")
+		c.completeMoves(t)
+		c.clusterMap.Nodes[0].State = wire.NodeState_DRAINING
+		c.completeMoves(t)
+		require.Zero(t, countGroupsOn(c.clusterMap, 1), "capacity %d", capacity)
+	}
+}
+
+func TestNodeThatIsDownDelaysNoBalancingOnLargeDisks(t *testing.T) {
+	c := newDiskCluster(100)
+	c.health[1] = Suspect
+	addNode(c.clusterMap, "0")
+	c.completeMoves(t)
+	require.GreaterOrEqual(t, countGroupsOn(c.clusterMap, 5), 8)
+}
