@@ -11,11 +11,14 @@ only that key is. The leader refuses requests for unknown state with `UNAVAILABL
 
 **Cost.** The shard is read-only meanwhile, and keeps the effects of its log in memory, even above the budget. Its log and its records of aborts grow without a checkpoint, and its record floor stays where it was.
 
-**Still open.** The undamaged keys cannot be written (`TestOnlyReplicaAcceptsWritesAfterSkippedCommand`). Three designs were examined, and none was built:
+**Still open.** The undamaged keys cannot be written (`TestOnlyReplicaAcceptsWritesAfterSkippedCommand`). Four designs were examined, and none was built:
 
 - Writes without checkpoints make the memory and the log grow without bound, and each failed read applies that log again. A limit on them only postpones the read-only state.
 - A checkpoint that stores the unknown keys only after a checksum mismatch still loses acknowledged writes if the wrong bytes were in the page cache, or if the operator could have restored the table.
 - A checkpoint could store the skipped commands with their watermarks, for a later attempt. The safe point and the record floor must then stay below them, so the versions of this shard and the records of all shards would grow without bound under writes.
+- A later write could end the unknown state of its key, and so allow checkpoints again. But the skipped transaction may hold a lock on that key, so an intact replay after a transient error could refuse a write that was acknowledged.
+
+[A later fix](bug-failed-read-makes-an-only-replica-read-only.md) removes the most likely way into this state.
 
 **Tests,** with their failures before the fix:
 

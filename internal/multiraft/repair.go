@@ -19,6 +19,8 @@ type damage struct {
 	logCopy     logCopy
 	replay      replay
 	assembly    *assembly // nil unless the replica leads.
+	// dueIndex is the applied index at the discovery of cause, until an only replica has a durable checkpoint with it. Otherwise 0.
+	dueIndex uint64
 	// source serves the assembly of the leader, also while this replica is intact.
 	source recordSource
 	// verifications holds the latest verification of the space for each node with a removed replica.
@@ -40,6 +42,7 @@ func (r *replica) tickDamage() {
 	cause := r.worker.config.Engine.GetDamage(r.store.space)
 	if cause != nil && r.damage.cause == nil {
 		r.logger.Error("replica is damaged", "error", cause)
+		r.damage.dueIndex = r.applied.AppliedIndex
 	}
 	r.damage.cause = cause
 	r.machine.closeIfInterrupted()
@@ -51,10 +54,12 @@ func (r *replica) tickDamage() {
 		r.damage.replay = replay{}
 		if r.needsRepair() && r.isReadyToReopen() {
 			successor := r.reopen()
-			if cause != nil {
+			if successor.damage.cause = cause; cause != nil {
 				successor.machine.allowSkipping()
 			}
 			successor.campaignAtStartup()
+		} else if cause != nil {
+			r.checkpointAfterDamage()
 		}
 	case r.isReplayPending():
 		r.tickReplay()
@@ -63,6 +68,19 @@ func (r *replica) tickDamage() {
 		if r.leadership != nil {
 			r.resign()
 		}
+	}
+}
+
+// checkpointAfterDamage makes the entries that an only replica has applied before it found damage independent of its log. They may
+// have read the damaged table while it was intact, and a restart would have to skip them. A checkpoint may follow any entry, so this is safe.
+func (r *replica) checkpointAfterDamage() {
+	switch {
+	case r.damage.dueIndex == 0 || !r.mayCheckpoint():
+	case r.store.checkpoint.AppliedIndex < r.damage.dueIndex:
+		r.startCheckpoint()
+	default:
+		r.damage.dueIndex = 0
+		r.worker.loop.Go(r.worker.config.Engine.Flush, func() {})
 	}
 }
 

@@ -42,6 +42,7 @@ type call struct {
 
 	delayReason    string               // See GetDelayReason.
 	unresolvedLock *wire.UnresolvedLock // See GetUnresolvedLock.
+	refusal        string               // The message of the latest UNAVAILABLE response. Unlike route.lastCause, it outlasts an answered ping.
 
 	upload    upload
 	linkDelay time.Duration // Extends timeout. See updateLinkDelay.
@@ -111,6 +112,9 @@ func (r *Router) handleGroupResponse(call *call, address string, response *wire.
 	switch code := response.Error.GetCode(); {
 	case !isFromLeader(response):
 		if isCurrentCopy {
+			if code == wire.ErrorCode_UNAVAILABLE {
+				call.refusal = strings.Clone(response.Error.Message)
+			}
 			if route.leader == address {
 				route.leader = ""
 				route.recordRefusal(address, response.Error)
@@ -213,7 +217,11 @@ func (r *Router) describeTimeout(call *call) *wire.Error {
 		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "no response within %v", call.timeout)
 	}
 	if route := call.route; route.leader != "" && route.lastCause == "" && route.latestAnsweredSend > r.loop.Now()-call.timeout/2 {
-		return rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s leads group %d and responds, but made no progress on the request for %v", route.leader, route.group, call.timeout)
+		failure := rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "node %s leads group %d and responds, but made no progress on the request for %v", route.leader, route.group, call.timeout)
+		if call.refusal != "" {
+			failure.Message += "; its last refusal was: " + call.refusal
+		}
+		return failure
 	}
 	return call.route.describeTimeout(call.timeout)
 }

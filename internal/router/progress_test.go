@@ -37,3 +37,14 @@ func TestTimeoutBlamesNoMissingLeaderWhileTheLeaderResponds(t *testing.T) {
 	requireCode(t, wire.ErrorCode_UNAVAILABLE, read)
 	require.Equal(t, "node a leads group 1 and responds, but made no progress on the request for 5s", read.response.Error.Message)
 }
+
+func TestTimeoutNamesTheRefusalOfALeaderThatAnswersPings(t *testing.T) {
+	c := newCluster()
+	c.serveRead = func(call rpc.Call) {
+		c.After(rpc.MaxWait, func() { call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "table 1 is damaged")) })
+	}
+	read := c.call(newRead(), 5*time.Second)
+	c.Advance(6 * time.Second)
+	requireCode(t, wire.ErrorCode_UNAVAILABLE, read)
+	require.Contains(t, read.response.Error.Message, "table 1 is damaged")
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/loadcontrol"
@@ -31,8 +32,9 @@ type preloadQueue struct {
 
 type preloadTask struct {
 	preload *mvcc.Preload
-	origin  *request // nil if no request waits for it.
+	origin  *request // One of activeWaiters, or nil if no request waits for it.
 	// done runs on the loop, with the results of preload unless the term has ended or its timestamp has expired.
+	// It does not run if origin is refused for damage.
 	done func()
 }
 
@@ -67,15 +69,16 @@ func (l *leader) readPreloadPart() {
 	l.waiterCount--
 	q.runningCount++
 	var isComplete bool
+	var damage error
 	l.config.Loop.Go(func() {
-		isComplete = task.preload.ReadEngine(maxResponseSize)
+		isComplete, damage = task.readPart()
 		if _, size := task.preload.MeasureReads(); size >= heaplimit.MinLargeSize {
 			heaplimit.WaitForCollection()
 		}
 	}, func() {
 		defer l.config.Budgets.preloadSlots.release() // A damaged table may interrupt finishPreload.
 		q.runningCount--
-		isFinished := isComplete || !l.isCurrent() || task.preload.IsExpired()
+		isFinished := isComplete || damage != nil || !l.isCurrent() || task.preload.IsExpired()
 		if !isFinished {
 			// The task holds partial results, so it precedes those that have not started.
 			l.waiterCount++
@@ -84,8 +87,33 @@ func (l *leader) readPreloadPart() {
 		}
 		l.reportProgressToWaitingTasks()
 		l.startWaitingPreloads()
-		if isFinished {
+		if damage != nil {
+			l.refuseUnreadable(task.origin, damage)
+		} else if isFinished {
 			l.finishPreload(task, isComplete)
+		}
+	})
+}
+
+// readPart returns the damage that a request's preload has met. A preload changes no state, so the state machine stays open.
+// That keeps what an only replica has applied, which it might not be able to apply again. The replica closes the state machine
+// if a peer can repair it. A watch has no request to refuse, so its damage interrupts the state machine.
+func (task preloadTask) readPart() (isComplete bool, damage error) {
+	if task.origin == nil {
+		return task.preload.ReadEngine(maxResponseSize), nil
+	}
+	damage = engine.CatchDamage(func() { isComplete = task.preload.ReadEngine(maxResponseSize) })
+	return isComplete, damage
+}
+
+// refuseUnreadable fails origin after rpc.MaxWait, because its sender repeats it at once. An earlier copy may have
+// taken effect, so the error is that of a shard without a leader.
+func (l *leader) refuseUnreadable(origin *request, damage error) {
+	l.config.Loop.After(rpc.MaxWait, func() {
+		if l.endActiveWait(origin); l.isCurrent() {
+			origin.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the request needs unreadable data of shard %d: %v", l.config.Group, damage))
+		} else {
+			origin.Fail(l.newStepDownError())
 		}
 	})
 }
