@@ -28,7 +28,20 @@ a compaction references the version at its start (`c.version.Ref`), so the space
 
 **Failed attempt.** A wait of 1 s freed 3 of the 10 MiB that the test expects. Six compactions of one replica failed in turn, and the reclaim paused for twice the time that it had waited behind them. It no longer pauses on a full disk.
 
-**Cost.** Obsolete tables stay for up to 10 s longer while a retry waits. At most eight retries wait, so more than eight that do not fit can still starve the others. No test covers that.
+**Cost.** Obsolete tables stay for up to 10 s longer while a retry waits.
+
+## More compactions that do not fit than may wait (narrowed)
+
+**Symptom.** At most eight retries waited. Beside 12 that did not fit, the ninth was picked again and again, and deletions freed nothing.
+
+**Fix.** A waiting retry holds one block of each sublevel, so the limit now follows the engine's memory: one for each 8 MiB, and at least eight. That is 32 at `--memory-limit 1GiB`, and 80 at the default.
+`TestReclaimRunsBesideTwelveCompactionsThatDoNotFit` failed with the old limit.
+
+**Open.** Any design that parks a compaction needs a limit. By the code, the others also starve if the failures of one round take longer than the 10 s of a wait, as about 40 of them do.
+`TestReclaimRunsBesideMoreFailingCompactionsThanMayWait` is the expected failure. Without a limit, 50 passed once, but values of 1 MiB could then exceed the memory of a small node, so that was not kept.
+
+**Wrong guesses.** Three versions of the test passed without a fix. If the base level is empty, Pebble extends a compaction over its running neighbour, and then picks none in level 0.
+If the base level supplies an input, Pebble avoids that for 30 s. So the compactions must be separated by tables of the base level, and overlap none.
 
 ## A directory that holds only a log (open)
 

@@ -18,7 +18,7 @@ A busy node also needs [a write stall](bug-damaged-table-starves-level-zero.md) 
 - Excising the damaged range: it would make a transient I/O error a permanent loss.
 - A periodic retry: each would take the tables merged so far as inputs, so their number would still grow.
 
-**Cost.** The suspended compaction retains the tables of the time at which it began, which can double the disk usage. Pebble extends a compaction over the neighbouring tables that overlap nothing in the base level.
+**Cost.** The suspended compaction retains the tables of the time at which it began, which can double the usage of [a disk above its reserve](bug-suspended-compaction-keeps-space.md). Pebble extends a compaction over the neighbouring tables that overlap nothing in the base level.
 Those ranges, which in a new store include other replicas, are then merged only within level 0, which drops overwritten values but keeps deletions.
 Widened tables make compactions rewrite more meanwhile. If one is damaged too, an export can stop earlier than at its first key.
 Pebble's event does not name the reader, so the engine recognizes a compaction by a function on the stack. The tests fail if Pebble renames it.

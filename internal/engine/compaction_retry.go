@@ -15,6 +15,14 @@ import (
 // maxYieldDuration is finite because Pebble deletes no table that existed at the start of a running compaction.
 const maxYieldDuration = 10 * time.Second
 
+// memoryPerYieldedRetry covers the buffers of a waiting retry, which holds the first block of each sublevel of its inputs.
+const memoryPerYieldedRetry = 8 * mebibyte
+
+// getMaxYieldedCount returns the most retries that may wait at once.
+func (p *Pebble) getMaxYieldedCount() int64 {
+	return max(p.getMemoryLimit()/memoryPerYieldedRetry, maxSuspendedCount)
+}
+
 // compactionRetries recognizes the retries. If it confuses concurrent compactions, another one is only delayed.
 type compactionRetries struct {
 	// failedInputs holds the level-0 inputs of compactions that have lacked space. Guarded by the database's mutex.
@@ -64,13 +72,14 @@ func (p *Pebble) waitForMoreSpace() {
 	}
 }
 
-// yieldIfRetry releases the slot of a retry during wait. It runs on the goroutine of a compaction, without the database's mutex.
-func (s *compactionScheduler) yieldIfRetry(wait func()) {
+// yieldIfRetry releases the slot of a retry during wait, unless maxYieldedCount are waiting. It runs on the goroutine of a
+// compaction, without the database's mutex.
+func (s *compactionScheduler) yieldIfRetry(maxYieldedCount int64, wait func()) {
 	if !s.retries.hasBegun.Swap(false) {
 		return
 	}
 	defer s.retries.yieldedCount.Add(-1)
-	if s.retries.yieldedCount.Add(1) > maxSuspendedCount {
+	if s.retries.yieldedCount.Add(1) > maxYieldedCount {
 		return
 	}
 	s.release()

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/volume"
@@ -43,13 +45,17 @@ func waitForReclaim(t *testing.T, engine *Pebble, maxSize uint64, failureCount i
 
 // loadLargeDisk returns an engine with the table sizes of a disk of 100 GiB.
 func loadLargeDisk(t *testing.T) (*Pebble, *smalldisk.FS) {
+	return loadLargeDiskWithMemory(t, minMemoryLimit)
+}
+
+func loadLargeDiskWithMemory(t *testing.T, memoryLimit int64) (*Pebble, *smalldisk.FS) {
 	t.Parallel()
 	directory := t.TempDir()
 	disk := smalldisk.New(directory, 100<<30)
 	opened, err := volume.Open(disk, directory, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
-	engine := openEngine(t, PebbleConfig{Directory: directory, Volume: opened, reclaimDelay: time.Millisecond})
+	engine := openEngine(t, PebbleConfig{Directory: directory, Volume: opened, MemoryLimit: memoryLimit, reclaimDelay: time.Millisecond})
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	loadLastLevel(t, engine, smallDiskKeyCount, func(int) int { return 4 << 10 })
 	return engine, disk
@@ -100,4 +106,65 @@ func TestReclaimRunsBesideALevel0CompactionThatDoesNotFit(t *testing.T) {
 	engine.scheduler.enable()
 	require.NoError(t, waitForReclaim(t, engine, loadedSize-10*mebibyte, 12))
 	require.Eventually(t, func() bool { return engine.config.Volume.GetSpace().FreeBytes > 15*mebibyte }, time.Minute, time.Millisecond)
+}
+
+// reclaimBesideFailingCompactions deletes space 1's keys beside 12 compactions of level 0 that do not fit. It returns
+// an error if these fail three times each before the deletions leave the tables.
+func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64) error {
+	const spaceCount SpaceID = 12
+	engine, disk := loadLargeDiskWithMemory(t, memoryLimit)
+	writeToSpaces := func(key string, value []byte) {
+		for id := range spaceCount {
+			batch := engine.Space(2 + id).NewBatch()
+			batch.Set([]byte(key), value)
+			batch.Commit()
+		}
+		engine.Flush()
+	}
+	// These tables separate the compactions but are no inputs, which Pebble would avoid after a failure.
+	writeToSpaces("separator", nil)
+	require.NoError(t, engine.db.Compact(t.Context(), getSpaceRegion(2).start, getSpaceRegion(1+spaceCount).end, false))
+	engine.scheduler.isEnabled.Store(false)
+	largeValue := make([]byte, 4*mebibyte)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(largeValue)
+	writeToSpaces("key", nil)
+	writeToSpaces("key", largeValue)
+	loadedSize := measureTables(engine)
+	limitFreeSpace(t, engine, disk, 9*mebibyte)
+	writeFlushed(engine, smallDiskKeyCount, func(batch Batch, index int) { batch.Delete(formatReclaimKey(index)) })
+	engine.scheduler.enable()
+	return waitForReclaim(t, engine, loadedSize-10*mebibyte, 3*int64(spaceCount))
+}
+
+func TestReclaimRunsBesideTwelveCompactionsThatDoNotFit(t *testing.T) {
+	require.NoError(t, reclaimBesideFailingCompactions(t, 128*mebibyte))
+}
+
+func TestReclaimRunsBesideMoreFailingCompactionsThanMayWait(t *testing.T) {
+	knownbug.ExpectRace(t, reclaimBesideFailingCompactions(t, minMemoryLimit))
+}
+
+func TestSuspendedCompactionReleasesTheObsoleteTablesOfAFullDisk(t *testing.T) {
+	engine, disk := loadLargeDisk(t)
+	engine.scheduler.isEnabled.Store(false)
+	for range 3 {
+		setKey(engine.Space(2), "key")
+		engine.Flush()
+	}
+	space := getSpaceRegion(2)
+	table := engine.listLevels(pebble.WithKeyRangeFilter(space.start, space.end))[0][0]
+	path := filepath.Join(engine.config.Directory, getTableName(table.BackingSSTNum))
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, flipBitAt(10)(data), 0o600))
+	engine.scheduler.enable()
+	require.Eventually(t, func() bool { return engine.splitKeys.Load() != nil }, time.Minute, time.Millisecond, "no compaction is suspended")
+
+	disk.SetCapacity(int64(measureTables(engine)) + 28*mebibyte)
+	require.Eventually(t, engine.isDiskFull, time.Minute, time.Millisecond)
+	engine.DropSpace(1)
+	require.Eventually(t, func() bool { return engine.config.Volume.GetSpace().FreeBytes > 100*mebibyte }, time.Minute, time.Millisecond,
+		"the tables of the dropped space still occupy the disk")
+	require.Error(t, engine.GetDamage(2))
+	overwriteKeys(t, engine)
 }

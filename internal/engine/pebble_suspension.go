@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/primakv/primakv/internal/diskspace"
 )
 
 // Pebble avoids a damaged table below level 0. For one in level 0, it picks the same failing compaction before any other,
@@ -21,6 +23,9 @@ const compactionFunction = "pebble/v2.(*DB).compactAndWrite"
 
 // maxStackDepth exceeds the number of frames between an argument of isCalledBy and an event listener.
 const maxStackDepth = 64
+
+// reserveToObsoleteRatio is the ratio of the disk reserve to the fewest obsolete bytes that end a suspension.
+const reserveToObsoleteRatio = 4
 
 func isCalledByCompaction() bool { return isCalledBy(compactionFunction) }
 
@@ -36,18 +41,47 @@ func isCalledBy(function string) bool {
 	}
 }
 
-// suspendCompaction blocks a compaction that has found damage in level 0 until that damage or ctx ends. For any other
-// reader, it returns at once.
+// suspendCompaction blocks a compaction that has found damage in level 0 until that damage or ctx ends, or until
+// its obsolete tables are worth a retry. For any other reader, it returns at once.
 func (p *Pebble) suspendCompaction(ctx context.Context, info pebble.DataCorruptionInfo) {
 	if !isCalledByCompaction() || !p.isDamagedInLevelZero(info) {
 		return
 	}
 	p.scheduler.runWithoutSlot(func() {
+		retainedSizes := getFileSizes(p.listLevels())
 		p.updateSplitKeys()
-		for isDamaged := true; isDamaged; {
-			isDamaged = sleep(ctx, compactionBackoff) == nil && p.isDamagedInLevelZero(info)
+		for isSuspended := true; isSuspended; {
+			isSuspended = sleep(ctx, compactionBackoff) == nil && p.isDamagedInLevelZero(info) && !p.shouldReleaseTables(retainedSizes)
 		}
 	})
+}
+
+// getFileSizes returns the bytes of the tables of levels by file number.
+func getFileSizes(levels [][]pebble.SSTableInfo) map[uint64]uint64 {
+	sizes := map[uint64]uint64{}
+	for _, table := range slices.Concat(levels...) {
+		sizes[uint64(table.BackingSSTNum)] += table.Size
+	}
+	return sizes
+}
+
+// shouldReleaseTables reports whether a suspended compaction should fail, because Pebble deletes none of the files in
+// retainedSizes before that. Its retry is suspended again, but may add all of level 0 to the inputs that nothing merges.
+// So the disk must be below its reserve and gain more than that, and the sublevels must be too few to delay commits.
+func (p *Pebble) shouldReleaseTables(retainedSizes map[uint64]uint64) bool {
+	if p.config.Volume == nil || diskspace.GetLevel(p.config.Volume.GetSpace()) < diskspace.Full {
+		return false
+	}
+	currentSizes := getFileSizes(p.listLevels())
+	var obsoleteBytes int64
+	for number, size := range retainedSizes {
+		if _, isCurrent := currentSizes[number]; !isCurrent {
+			obsoleteBytes += int64(size)
+		}
+	}
+	levelZero := p.db.Metrics().Levels[0]
+	return obsoleteBytes > max(levelZero.TablesSize, p.config.Volume.GetSpace().ReserveBytes/reserveToObsoleteRatio) &&
+		levelZero.Sublevels <= throttledSublevelCount
 }
 
 // isDamagedInLevelZero is false for a table of mirrored keys, which the engine rewrites.

@@ -25,7 +25,7 @@ var tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, t
 // Create buffers the writes to a table, which Pebble issues block by block.
 func (f checkedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == volume.CompactionCategory {
-		f.engine.scheduler.yieldIfRetry(f.engine.waitForMoreSpace)
+		f.engine.scheduler.yieldIfRetry(f.engine.getMaxYieldedCount(), f.engine.waitForMoreSpace)
 	}
 	file, err := f.FS.Create(path, category)
 	if err == nil && isManifest(path) {
