@@ -12,6 +12,7 @@ The shard stayed stopped, although node 3 had every key.
 
 **Safety.** A checkpoint directly after the last write would have stored the same index, and a checkpoint may follow any entry. `findCurrentEnd` is unchanged.
 The commit follows from Raft's log matching. If the leader has truncated the entry, it is committed if it has the term of the base, because one leader appended both.
+That argument [overlooked forks](bug-removed-replica-commits-a-fork.md), so the entries' checksums must now agree too.
 No stored format has changed, and the messages use existing fields.
 
 **Failed attempt.** The first fix alone passed its unit test, and the tester's script failed 2 of 2 runs. A trace showed `commit=32 last=33` on node 3, and changes at index 33.

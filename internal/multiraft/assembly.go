@@ -159,6 +159,7 @@ func (r *replica) sendRecordRequest() {
 	committed := a.committedBySourceID[a.sourceIDs[0]]
 	r.sendRecordMessage(&wire.RaftMessage{
 		Type: wire.RaftMessageType_RAFT_RECORD_REQUEST, To: a.sourceIDs[0], Commit: committed.Index, CommitTerm: committed.Term,
+		Checksums: r.store.listChecksumsOfTerm(committed.Term, committed.Index),
 		RecordRequest: &wire.RecordRequest{
 			PageId: a.download.id, Start: a.cursor, Offset: uint64(len(a.download.data)), Index: a.target.AppliedIndex, Term: a.target.AppliedTerm,
 		},
@@ -207,7 +208,7 @@ func (r *replica) receiveRecords(response *wire.RecordResponse) {
 
 func (r *replica) handlePage(encoded []byte) {
 	a, page := r.damage.assembly, new(wire.RecordPage)
-	if page.UnmarshalVTUnsafe(encoded) != nil || page.State.GetFormatVersion() != formatVersion {
+	if page.UnmarshalVTUnsafe(encoded) != nil || page.State.GetFormatVersion() != formatVersion || r.store.contradicts(page.State.Checksums) {
 		r.requestFromNextSource()
 		return
 	}

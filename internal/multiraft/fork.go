@@ -44,7 +44,12 @@ func (s *store) findChecksum(index, term uint64) (checksum uint32, isFound bool)
 
 // listChecksums describes the entry at lastIndex and its predecessors of the same term. It returns nil if that entry is unknown.
 func (s *store) listChecksums(lastIndex uint64) *wire.EntryChecksums {
-	checksums := &wire.EntryChecksums{Term: s.termAt(lastIndex), FirstIndex: lastIndex + 1, Values: make([]uint32, 0, maxChecksumCount)}
+	return s.listChecksumsOfTerm(s.termAt(lastIndex), lastIndex)
+}
+
+// listChecksumsOfTerm is listChecksums for an entry of term, which may have been truncated.
+func (s *store) listChecksumsOfTerm(term, lastIndex uint64) *wire.EntryChecksums {
+	checksums := &wire.EntryChecksums{Term: term, FirstIndex: lastIndex + 1, Values: make([]uint32, 0, maxChecksumCount)}
 	for range maxChecksumCount {
 		checksum, isFound := s.findChecksum(checksums.FirstIndex-1, checksums.Term)
 		if !isFound {

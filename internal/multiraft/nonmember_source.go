@@ -50,9 +50,20 @@ func (r *replica) findCommittedEntry(last recovery.Position) recovery.Position {
 	return recovery.Position{Term: s.termAt(index), Index: index}
 }
 
-// adoptCommitOfAssembly commits the entry that a record request names, if the log has it.
+// adoptCommitOfAssembly commits the entry that a record request names, if the log has it with the leader's content.
 func (r *replica) adoptCommitOfAssembly(request *wire.RaftMessage) {
-	if request.Commit > r.store.commit && !r.store.isEmpty() && !r.isInstallingSnapshot() && !r.isReplaying() {
+	if request.Commit > r.store.commit && !r.store.isEmpty() && !r.isInstallingSnapshot() && !r.isReplaying() && r.store.isProvenUnforked(request.Checksums) {
 		r.adoptCommit(request)
 	}
+}
+
+// isProvenUnforked reports whether checksums, which may be nil, describe the end of the log's uncommitted entries of their term, without
+// a contradiction. No append has compared the log of a nonmember with the leader's, so a term and an index do not exclude a fork.
+// A fork is shorter than maxChecksumCount.
+func (s *store) isProvenUnforked(checksums *wire.EntryChecksums) bool {
+	if checksums == nil || s.contradicts(checksums) {
+		return false
+	}
+	previous := checksums.FirstIndex - 1
+	return previous <= s.commit || s.termAt(previous) != checksums.Term || len(checksums.Values) == maxChecksumCount
 }

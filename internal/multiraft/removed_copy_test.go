@@ -1,11 +1,15 @@
 package multiraft
 
 import (
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/test/knownbug"
 )
@@ -256,4 +260,81 @@ func TestRemovedReplicaSuppliesValueToALeaderThatInstalledASnapshot(t *testing.T
 	c.corruptValueOn(19, 4)
 	c.start(3)
 	require.NoError(t, c.checkServes())
+}
+
+// The last entry of node 1 has the term and the index of an acknowledged write, but other content. The list machine fails the
+// test if it applies that entry.
+func TestRemovedReplicaAppliesNoForkedEntry(t *testing.T) {
+	for name, prepare := range map[string]func(*testCluster){
+		"entry is in the log": func(*testCluster) {},
+		"entry is truncated":  func(c *testCluster) { c.truncateLogs(math.MaxUint64, 2, 3) },
+		"log starts in the term of the entry": func(c *testCluster) {
+			s := c.getReplica(2, 0).store
+			index := s.lastIndex()
+			for s.termAt(index) == s.lastTerm() {
+				index--
+			}
+			c.truncateLogs(index, 2, 3)
+		},
+	} {
+		for _, writeCount := range []int{1, 3 * maxChecksumCount} {
+			t.Run(fmt.Sprintf("%s, %d writes", name, writeCount), func(t *testing.T) {
+				c, snapshot := startClusterWithSnapshot(t, func(c *testCluster) { c.activateVersion5() })
+				for range writeCount {
+					c.write(0, 1)
+				}
+				c.crash(1)
+				c.Advance(2 * continuity.MaxGap)
+				c.forkAndCrash(t, snapshot, c.makeWrite(0, 0))
+				c.setPlacement(0, 2, 3)
+				c.waitUntilConverged()
+				c.flushCheckpoints(2, 3)
+				prepare(c)
+				c.corruptValueOn(1, 2, 3)
+				c.start(1)
+				c.requireNoLeader()
+			})
+		}
+	}
+}
+
+func (c *testCluster) activateVersion5() {
+	c.clusterMap.ClusterVersion = clusterversion.Version5
+	c.setPlacement(0, threeNodes...)
+}
+
+// truncateLogs releases the checkpointed entries of group 0 through maxIndex on each of nodeIDs.
+func (c *testCluster) truncateLogs(maxIndex uint64, nodeIDs ...uint32) {
+	for _, id := range nodeIDs {
+		c.getReplica(id, 0).store.truncatePrefix(maxIndex, math.MaxInt64)
+	}
+}
+
+// Node 3 stands for a follower that has committed a fork: its checkpoint names other content for its last entry.
+func TestForkedCheckpointIsNoSource(t *testing.T) {
+	c := startWithCheckpointAfterRemoval(t, 0, 19)
+	c.waitUntil(time.Second, func() bool { return c.getReplica(3, 0) != nil })
+	checksums := c.getReplica(3, 0).store.checkpoint.Checksums.Values
+	checksums[len(checksums)-1]++
+	c.requireNoLeader()
+}
+
+// The members have released the entry, and the checksums that would exclude a fork.
+func TestRemovedFollowerSuppliesValueOfItsLastEntryAfterLogTruncation(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 4, threeNodes)
+	c.activateVersion5()
+	c.write(0, 5)
+	c.waitUntilConverged()
+	c.crash(3)
+	for range maxChecksumCount { // Entries that write no value.
+		c.setPlacement(0, 1, 2)
+		c.waitUntilConverged()
+		c.setPlacement(0, 1, 2, 4)
+		c.waitUntilConverged()
+	}
+	c.flushCheckpoints(1, 2, 4)
+	c.truncateLogs(math.MaxUint64, 1, 2, 4)
+	c.corruptValueOn(4, 1, 2, 4)
+	c.start(3)
+	knownbug.Expect(t, c.checkServes())
 }
