@@ -11,6 +11,8 @@ Its audit proved that loss, but the report omitted shards 5 and 7, which had res
 
 **Cost.** The proof may stem from the later failure alone. The report then names intact shards as possibly lossy.
 
-**Limit.** A map of cluster version 4 has no such list. There, a third run misses the refutation if the second was also interrupted before its audit.
+**Version 4.** Its map has no such list, so a third run missed the refutation if the second was also interrupted before its audit. A run that inherits an unaudited recovery and makes another shard lossy
+now stores all shards as lossy. Its own report stays exact, but if it does not finish, the next run needs a flag and reports all shards. An open shard shows that an audit has run.
+Letting every proof refute would have cost that after a single interruption.
 
-**Test.** `TestLossOfALossyShardRefutesTheConfirmationOfAnInterruptedRun` failed at both versions. Its first draft passed, because all shards had got a third voter and became lossy together.
+**Test.** `TestLossOfALossyShardRefutesTheConfirmationOfAnInterruptedRun` failed at both versions, and with two interruptions at version 4. Its first draft passed, because all shards had got a third voter and became lossy together.

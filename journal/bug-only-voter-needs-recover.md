@@ -38,8 +38,7 @@ Without a bound, the fix would replace a possible outage during a long copy with
 
 The bound counts checkpoints, and not the log since. On real processes with 225 MB of values, one run each, the command took 0.9 s instead of 0.3 s. A pause of 3 s directly after it stopped the cluster before the fix, and not with it.
 
-The first version hung with all shards closed if the copy was the first to read a damaged table. While the seal waits, the run now asks the sources for damage, and repeats the seal without those shards
-(`TestDamageThatACopyFindsKeepsNoOtherShardClosed`). Such a shard stays closed, as it does if the damage is known earlier.
+A copy that fails or takes over 30 s [is abandoned](bug-failed-copy-blocks-recover.md), and leaves its group one voter.
 
 `status` recognizes the single voter beside recovering learners, and prints the command with `--confirm-current`. `TestSingleVoterBesideARecoveringLearnerNeedsARecovery` failed before.
 

@@ -64,9 +64,9 @@ func PlanGroup(replicas []Replica) GroupPlan {
 	return plan
 }
 
-// needsSnapshot reports whether the voters have no majority until the source has sent a snapshot.
+// needsSnapshot reports whether the voters have no majority until the source has sent a snapshot to one that has data.
 func (p GroupPlan) needsSnapshot() bool {
-	return p.HasEmptyVoter || 2*len(p.SnapshotRecipients) >= len(p.Restart.Voters)
+	return 2*len(p.SnapshotRecipients) >= len(p.Restart.Voters)
 }
 
 // chooseSource returns the most recent of replicas that has the entry at committed. After the loss of a quorum, the log that

@@ -73,19 +73,25 @@ type Run struct {
 
 	takeoverCount     uint32   // See wire.FreezeRequest.
 	hasInspectedTwice bool     // See inspectAgain.
+	hasFoundOpenShard bool     // Before the freeze. See buildStoredMap.
 	confirmedNodeIDs  []uint32 // Of Config.CurrentNodes.
 	rolledBackNodeIDs []uint32 // The GroupPlan.RolledBackNodeIDs of all groups, from the latest makePlan.
 
 	newestMap        *wire.ClusterMap
 	plannedFromMap   *wire.ClusterMap      // The newestMap of the latest makePlan.
 	inspections      map[uint32]inspection // By node ID.
-	damagedShards    []keyspace.GroupID    // See listDamagedShards.
+	damagedShards    []keyspace.GroupID    // See listDamagedShards and handleFallbackResult.
 	survivors        []*wire.Node
 	pendingAddresses []string                // The nodes that have yet to answer the current step.
 	plan             *Plan                   // nil until the start.
 	promise          *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
 	settlement       *settlement.Settlement  // nil until all survivors have started the generation.
-	isSealing        bool                    // The settlement is in its first step.
+	isSealing        bool                    // The groups have yet to commit in the generation.
+	isCancelled      bool
+
+	parent      *Run  // nil unless this run is a fallback. See fallback.go.
+	fallback    *Run  // nil until the run has tried to abandon its copies.
+	fallbackErr error // Why that has failed.
 }
 
 // Recover starts a run, which calls done once. It must be called on config.Loop.
@@ -97,6 +103,9 @@ func Recover(config Config, done func(Result, error)) *Run {
 
 // Cancel ends the run with cause, unless it has ended. The cluster may then need another run.
 func (r *Run) Cancel(cause error) {
+	if r.isCancelled = true; r.fallback != nil {
+		r.fallback.Cancel(cause)
+	}
 	if len(r.pendingAddresses) > 0 {
 		cause = fmt.Errorf("waiting for %s: %w", strings.Join(r.pendingAddresses, ", "), cause)
 	}
@@ -131,7 +140,7 @@ func (r *Run) continueWith(next func()) func(error) {
 
 func (r *Run) checkPlan() {
 	status := r.assembleStatus()
-	r.damagedShards = listDamagedShards(status)
+	r.damagedShards, r.hasFoundOpenShard = r.omitCopiedShards(listDamagedShards(status)), hasOpenShard(status)
 	if r.result.IsNeeded = r.isNeeded(status); !r.result.IsNeeded {
 		r.finish(nil)
 		return
@@ -220,12 +229,14 @@ func (r *Run) newWithdrawal(*wire.Node) *wire.RecoveryRequest {
 
 func (r *Run) start(plan *Plan) {
 	r.plan, r.result.Generation, r.survivors = plan, r.promise.Generation, r.listInitializedSurvivors()
+	stored := r.buildStoredMap(plan)
 	r.callSurvivors(func(node *wire.Node) *wire.RecoveryRequest {
-		start := &wire.StartGenerationRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, ClusterMap: plan.ClusterMap, Restarts: plan.ListRestarts(node.Id)}
+		start := &wire.StartGenerationRequest{Promise: r.promise, ProcessId: r.inspections[node.Id].Report.ProcessId, ClusterMap: stored, Restarts: plan.ListRestarts(node.Id)}
 		return &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Start{Start: start}}
 	}, r.continueWith(func() {
-		r.config.Router.SetClusterMap(plan.ClusterMap)
+		r.config.Router.SetClusterMap(stored)
 		r.seal()
+		r.scheduleFallback()
 	}))
 }
 

@@ -16,7 +16,7 @@ import (
 // a copy, and follows the ordinary rules for two voters, one of which may be empty. See journal/bug-only-voter-needs-recover.md.
 
 // maxCopyBytes bounds what one node sends to second voters and receives as one, because all shards stay closed meanwhile.
-// It takes about 10 s at 1 Gbit/s.
+// It takes about 10 s at 1 Gbit/s. fallback.go bounds the time.
 const maxCopyBytes = 1 << 30
 
 // getCopyBudget returns Survivor.CopyBudgetBytes for the node of report.

@@ -59,9 +59,9 @@ func (r *Run) scheduleRenewal(processes []*wire.SurvivorProcess) {
 }
 
 // finishWithClosedShards ends with cause a run that all survivors have started, and that leaves shards closed on purpose. After the
-// start, a withdrawal only prevents the takeover.
+// start, a withdrawal only prevents the takeover. After a failed fallback, a takeover may reopen them once their node returns.
 func (r *Run) finishWithClosedShards(cause error) {
-	if !r.allowsTakeover() {
+	if !r.allowsTakeover() || r.fallbackErr != nil {
 		r.finish(cause)
 		return
 	}

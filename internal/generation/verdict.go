@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
@@ -27,7 +28,11 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if clusterversion.GetActive(plan.ClusterMap) >= clusterversion.Version5 {
 		plan.ClusterMap.PendingRecovery.ConfirmedShards = r.listConfirmedShards(plan)
 	}
+	plan.UnreadableShards = r.omitCopiedShards(plan.UnreadableShards)
 	r.result.LossyShards = mergeShards(plan.ClusterMap.PendingRecovery.LossyShards, plan.UnreadableShards)
+	if err := r.checkFallback(); err != nil {
+		return nil, err
+	}
 	if len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
 		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
 	}
@@ -61,8 +66,12 @@ func (r *Run) checkReleases() error {
 func (r *Run) planWithConfirmation(generation uint64, confirmedIDs []uint32) *Plan {
 	var survivors []Survivor
 	for _, node := range r.listInitializedSurvivors() {
-		isConfirmed := slices.Contains(confirmedIDs, node.Id) && !slices.Contains(r.rolledBackNodeIDs, node.Id)
-		survivors = append(survivors, describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, isConfirmed))
+		isConfirmed := slices.Contains(confirmedIDs, node.Id) && !slices.Contains(r.rolledBackNodeIDs, node.Id) && !r.hasRestartedSinceParent(node.Id)
+		survivor := describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, isConfirmed)
+		if r.parent == nil {
+			survivor.CopyBudgetBytes = getCopyBudget(r.inspections[node.Id].Report)
+		}
+		survivors = append(survivors, survivor)
 	}
 	return NewPlan(r.plannedFromMap, generation, listNodeIDs(r.result.RetiredNodes), survivors)
 }
@@ -72,7 +81,7 @@ func describeSurvivor(nodeID uint32, inspection *wire.NodeInspection, isConfirme
 	for _, replica := range inspection.Report.Replicas {
 		reportsByGroup[replica.Status.Group] = replica
 	}
-	survivor := Survivor{NodeID: nodeID, ClusterMap: inspection.ClusterMap, CopyBudgetBytes: getCopyBudget(inspection.Report)}
+	survivor := Survivor{NodeID: nodeID, ClusterMap: inspection.ClusterMap}
 	isRetired := slices.ContainsFunc(inspection.Promises, IsRetirement)
 	for _, log := range inspection.Logs {
 		report := reportsByGroup[log.Group]
@@ -134,6 +143,27 @@ func listInheritedShards(clusterMap *wire.ClusterMap) (shards []keyspace.GroupID
 		shards = append(shards, shard)
 	}
 	return shards
+}
+
+// buildStoredMap returns the map that the nodes store for plan. At cluster version 4, it cannot show that an earlier run, which no audit
+// has judged, found one of the lossy shards lossless. A later run would expect a proof of that loss, and keep the confirmations that it
+// refutes. The stored map then lists all shards as lossy, which matters only if this run leaves the recovery unfinished too.
+func (r *Run) buildStoredMap(plan *Plan) *wire.ClusterMap {
+	inheritedShards := listInheritedShards(r.plannedFromMap)
+	addedShards := subtractShards(plan.ClusterMap.PendingRecovery.LossyShards, r.plannedFromMap.PendingRecovery.GetLossyShards())
+	if clusterversion.GetActive(plan.ClusterMap) >= clusterversion.Version5 || r.hasFoundOpenShard || len(addedShards) == 0 {
+		return plan.ClusterMap
+	}
+	stored := plan.ClusterMap.CloneVT()
+	stored.PendingRecovery.LossyShards = mergeShards(stored.PendingRecovery.LossyShards, inheritedShards)
+	return stored
+}
+
+// hasOpenShard reports whether a shard serves in the generation of status, which only the audit of that generation allows.
+func hasOpenShard(status *wire.ClusterStatus) bool {
+	return slices.ContainsFunc(status.Shards, func(shard *wire.GroupStatus) bool {
+		return clusterstatus.IsServing(shard) && keyspace.GetGeneration(shard.Term) == status.Generation
+	})
 }
 
 // listAddedNodeIDs returns the nodes whose replicas are intact in confirmed, but not in unconfirmed.

@@ -35,6 +35,8 @@ type cluster struct {
 	requestCount int
 	// dropsRequest may be nil. It reports whether the request of a node is lost.
 	dropsRequest func(*wire.Request) bool
+	// dropsRaftMessage may be nil. It reports whether the message is lost.
+	dropsRaftMessage func(*wire.RaftMessage) bool
 	// dropsResponses may be nil. It reports whether the responses of address to source, which is nil for the client, are lost.
 	dropsResponses func(address string, source *process) bool
 	// isPartitioned may be nil. Frames between two nodes are lost if it returns true for their addresses in either order.
@@ -112,6 +114,9 @@ func (e endpoint) SendRequest(address string, request *wire.Request) {
 }
 
 func (e endpoint) SendRaft(address string, message *wire.RaftMessage) {
+	if e.dropsRaftMessage != nil && e.dropsRaftMessage(message) {
+		return
+	}
 	e.sendFrame(address, &wire.Frame{RaftMessages: []*wire.RaftMessage{message.CloneVT()}})
 }
 

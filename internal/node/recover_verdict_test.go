@@ -126,6 +126,10 @@ func TestProvenLossRefutesTheConfirmationForAllShards(t *testing.T) {
 
 // interruptConfirmedRecovery ends a run once the replicas on the old copy are trusted in its generation, but before its audit.
 func (c *cluster) interruptConfirmedRecovery(dead int) {
+	c.interruptBeforeAudit(c.confirmAllNodes(generation.Config{}), dead)
+}
+
+func (c *cluster) interruptBeforeAudit(config generation.Config, lostNumbers ...int) {
 	seeds := []string{getAddress(1), getAddress(2), getAddress(3), getAddress(4)}
 	c.client = router.New(router.Config{Loop: c.scheduler, Sender: filteringEndpoint{endpoint{cluster: c}}, Seeds: seeds})
 	hasStarted, dropsOtherRequest := false, c.dropsRequest
@@ -134,7 +138,7 @@ func (c *cluster) interruptConfirmedRecovery(dead int) {
 		hasStarted = hasStarted || isUpdate
 		return isUpdate || dropsOtherRequest != nil && dropsOtherRequest(request)
 	}
-	run := c.startRecovery(c.confirmAllNodes(generation.Config{}), dead)
+	run := c.startRecovery(config, lostNumbers...)
 	c.waitUntil(networkDelay, func() bool { return hasStarted })
 	c.scheduler.Advance(5 * time.Second)
 	run.Cancel(errRunCancelled)
@@ -173,17 +177,24 @@ func TestLossOfALossyShardRefutesTheConfirmationOfAnInterruptedRun(t *testing.T)
 		c, dead := startClusterWithProvableLoss(t, version)
 		suspectShards := c.recoverWithLoss(dead).LossyShards
 
-		c, dead = startClusterWithProvableLoss(t, version)
-		nodeIDs := slices.Sorted(slices.Values(c.getNode(dead%4 + 1).ClusterMap().Groups[1].NodeIds))
-		stale, lagging := int(nodeIDs[1]), int(nodeIDs[2])
-		// Without reports, no shard gets a third replica.
-		c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetReport() != nil }
-		c.interruptConfirmedRecovery(dead)
-		c.stopNode(stale)
-		c.restartNode(lagging)
-		result, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true}, dead, stale))
-		require.NoError(t, err)
-		assert.Subset(t, result.LossyShards, suspectShards, "cluster version %d", version)
+		for interruptionCount := 1; interruptionCount <= 2; interruptionCount++ {
+			c, dead = startClusterWithProvableLoss(t, version)
+			nodeIDs := slices.Sorted(slices.Values(c.getNode(dead%4 + 1).ClusterMap().Groups[1].NodeIds))
+			stale, lagging := int(nodeIDs[1]), int(nodeIDs[2])
+			// Without reports, no shard gets a third replica.
+			isReport := func(request *wire.Request) bool { return request.GetAdmin().GetReport() != nil }
+			c.dropsRequest = isReport
+			c.interruptConfirmedRecovery(dead)
+			c.stopNode(stale)
+			c.restartNode(lagging)
+			if interruptionCount == 2 {
+				c.dropsRequest = isReport
+				c.interruptBeforeAudit(generation.Config{AcceptsDataLoss: true}, dead, stale)
+			}
+			result, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true}, dead, stale))
+			require.NoError(t, err)
+			assert.Subset(t, result.LossyShards, suspectShards, "cluster version %d, %d interruptions", version, interruptionCount)
+		}
 	}
 }
 

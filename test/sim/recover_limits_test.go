@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
@@ -48,8 +50,14 @@ func TestRestartBesideADeadNodeResumesInTimeUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// Only the snapshot for the second voter reads the damaged table of shard 1.
-func TestDamageThatACopyFindsKeepsNoOtherShardClosed(t *testing.T) {
+// Only the snapshot for the second voter reads the damaged table.
+func TestDamageThatACopyFindsKeepsNoShardClosed(t *testing.T) {
+	for _, group := range []keyspace.GroupID{keyspace.MetadataGroup, 1} {
+		t.Run(fmt.Sprint(group), func(t *testing.T) { recoverWithUnreadDamage(t, group) })
+	}
+}
+
+func recoverWithUnreadDamage(t *testing.T, group keyspace.GroupID) {
 	s := newSimulation(1, nil)
 	s.settings.startsWithTwoNodes, s.settings.nodeCount, s.settings.shardCount, s.settings.memoryLimit = false, 3, 2, 16<<10
 	s.network.observer = newObserver(s.coverage, s.settings.shardCount)
@@ -59,20 +67,24 @@ func TestDamageThatACopyFindsKeepsNoOtherShardClosed(t *testing.T) {
 	s.scheduler.Advance(5 * time.Second)
 	writer.kill(true)
 	lost, wiped, source := s.machines[0], s.machines[1], s.machines[2]
-	checkpoints := s.listCheckpoints(1)
+	checkpoints := s.listCheckpoints(group)
 	lost.killProcess()
 	lost.isLost = true
 	wiped.crash()
 	wiped.wipeDisk()
 	wiped.start()
 	s.scheduler.Advance(20 * time.Second)
+	var damagedSpace engine.SpaceID
 	for _, c := range checkpoints {
 		if c.machine == source {
+			damagedSpace = c.space
 			source.disk.engine.CorruptRange(c.space, []byte{1}, []byte{0xff})
 		}
 	}
 
 	_, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, lost)
-	require.ErrorContains(t, err, "the other shards serve, but damaged tables keep shard 1 closed")
+	require.NoError(t, err)
+	s.scheduler.Advance(10 * time.Second)
 	require.NotZero(t, s.requestTimestamp())
+	require.NotNil(t, source.disk.engine.GetDamage(damagedSpace), "the copy must have found the damage")
 }
