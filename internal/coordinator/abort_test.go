@@ -14,14 +14,15 @@ func (h *harness) expectFinalizeAfterAbort(names ...string) {
 	h.expectSent(names...)
 }
 
-// failCommitAfterQueueScan returns the commit of a SkipLocked scan's transaction, whose Abort is pending.
+// failCommitAfterQueueScan returns the commit of a SkipLocked scan's transaction, whose Abort is pending. It holds a lock on the scanned shard.
 func (h *harness) failCommitAfterQueueScan() (*result, Task) {
 	txn := h.begin(Options{UsesRetry: true})
 	txn.queueScans.findOrAddScan(KeyRange{Start: key2})
-	committed, task := h.commit(h.put(txn, key1, key2))
+	committed, task := h.commit(h.put(txn, key1, key2, key3))
 	h.lockPrimary(1)
 	h.skipSent()
-	h.answer(newConflict(key2), "prewrite@2")
+	h.answer(preparedResponse, "prewrite@2")
+	h.answer(newConflict(key3), "prewrite@3")
 	h.expectSent("abort@1")
 	require.False(h.t, committed.isDone, "the rerun could overtake the Finalize")
 	return committed, task
@@ -30,7 +31,7 @@ func (h *harness) failCommitAfterQueueScan() (*result, Task) {
 func TestRerunOfAQueueScanFollowsTheFinalize(t *testing.T) {
 	h := newHarness(t)
 	committed, _ := h.failCommitAfterQueueScan()
-	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@3")
 	committed.expect(ErrConflict)
 }
 
@@ -41,5 +42,5 @@ func TestCancelEndsTheWaitForTheAbortOfAQueueScan(t *testing.T) {
 	h.skipSent()
 	committed.expect(context.Canceled)
 	require.NotErrorIs(t, committed.err, ErrOutcomeUnknown)
-	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@3")
 }

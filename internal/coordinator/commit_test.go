@@ -90,6 +90,20 @@ func TestUnwrittenPrimaryGetsEmptyPrewrite(t *testing.T) {
 	h.expectSent("prewrite@1")
 }
 
+// startSecondaryPrewrites commits txn, whose primary is key1, until it has sent all prewrites. isPrimaryPending makes it a
+// large commit, which sends them in parallel.
+func (h *harness) startSecondaryPrewrites(txn *Txn, isPrimaryPending bool) (*result, Task) {
+	if !isPrimaryPending {
+		committed, task := h.commit(txn)
+		h.lockPrimary(1)
+		return committed, task
+	}
+	committed, task := h.commit(h.putLarge(txn, key1))
+	h.expectSent("inspectlock@1")
+	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@1")
+	return committed, task
+}
+
 func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 	for code, expected := range map[wire.ErrorCode]error{
 		wire.ErrorCode_CONFLICT:    ErrConflict,
@@ -98,16 +112,17 @@ func TestFirstPrewriteFailureAbortsAllParticipants(t *testing.T) {
 		wire.ErrorCode_TXN_ABORTED: ErrTxnAborted,
 		wire.ErrorCode_TXN_TOO_OLD: ErrTxnTooOld,
 	} {
-		h := newHarness(t)
-		txn := h.put(h.begin(Options{}), key1, key2, key3)
-		committed, _ := h.commit(txn)
-		h.lockPrimary(1)
-		h.skipSent()
-		h.answer(newFailure(code), "prewrite@2")
-		h.expectSent("abort@1")
-		h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@3")
-		committed.expect(expected)
-		require.Equal(t, code != wire.ErrorCode_TXN_TOO_OLD, txn.IsRetryable(), code)
+		for _, isPrimaryPending := range []bool{false, true} {
+			h := newHarness(t)
+			txn := h.put(h.begin(Options{}), key1, key2, key3)
+			committed, _ := h.startSecondaryPrewrites(txn, isPrimaryPending)
+			h.skipSent()
+			h.answer(newFailure(code), "prewrite@2")
+			h.expectSent("abort@1")
+			h.expectFinalizeAfterAbort("finalize(ABORTED)@2", "finalize(ABORTED)@3")
+			committed.expect(expected)
+			require.Equal(t, code != wire.ErrorCode_TXN_TOO_OLD, txn.IsRetryable(), code)
+		}
 	}
 }
 

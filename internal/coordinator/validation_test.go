@@ -61,6 +61,22 @@ func TestOtherFailuresPrecedeAFailedCondition(t *testing.T) {
 	}
 }
 
+func TestFailureOfAPendingPrimaryPrewritePrecedesAFailedCondition(t *testing.T) {
+	for expected, response := range map[error]*wire.Response{ErrConflict: newConflict(key1), ErrUnavailable: newFailure(wire.ErrorCode_UNAVAILABLE)} {
+		h := newHarness(t)
+		txn := h.begin(Options{})
+		h.read(txn, key1, &wire.Value{})
+		require.NoError(t, h.put(txn, key1).PutIf(key2, nil, nil))
+		committed, _ := h.startSecondaryPrewrites(txn, true)
+		h.answer(newValueFailure(wire.ErrorCode_CONDITION_FAILED, key2), "prewrite@2")
+		h.answer(response, "prewrite@1")
+		h.answer(abortedResponse, "abort@1")
+		committed.expect(expected)
+		require.NotErrorIs(t, committed.err, ErrConditionFailed)
+		require.True(t, txn.IsRetryable())
+	}
+}
+
 func TestCancelledCommitReportsNoUnconfirmedCondition(t *testing.T) {
 	h := newHarness(t)
 	_, committed, task := h.reachValueFailure()

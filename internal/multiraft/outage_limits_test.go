@@ -23,6 +23,32 @@ func TestGroupResumesAfterARestartBeforeADemotion(t *testing.T) {
 	c.write(0, 1)
 }
 
+// The vote of the hung node would complete the quorum. See journal/bug-hung-voter-blocks-an-election.md.
+func TestGroupResumesBesideAHungDiskAndASecondFault(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		nodeIDs     []uint32
+		injectFault func(c *testCluster)
+	}{
+		"empty voter": {threeNodes, func(c *testCluster) { c.wipe(1) }},
+		"five voters": {[]uint32{1, 2, 3, 4, 5}, func(c *testCluster) { c.crash(1, 5) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Timing{}, uint32(len(scenario.nodeIDs)), scenario.nodeIDs)
+			c.getNode(3).isSyncHung = true
+			c.write(0, 1)
+			c.Advance(15 * time.Second)
+			scenario.injectFault(c)
+			c.start(1)
+			knownbug.Expect(t, c.checkServes())
+
+			c.crash(3)
+			c.getNode(3).isSyncHung = false
+			c.start(3)
+			c.write(0, 1)
+		})
+	}
+}
+
 // Nodes 1 and 3 are a connected majority of the replicas. See journal/bug-second-fault-before-a-demotion.md.
 func TestDemotedVoterReturnsInPlaceOfADeadOne(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)

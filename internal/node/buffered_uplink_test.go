@@ -83,5 +83,6 @@ func TestCommitFinishesBehindItsOwnBufferedUpload(t *testing.T) {
 
 // The lock of the first prewrite waits 2.2 s for a heartbeat. See journal/bug-buffered-upload-expires-locks.md.
 func TestCommitFinishesBehindTwoBufferedUploads(t *testing.T) {
+	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{LockTTL: 20 * time.Second}, 550_000, 550_000))
 	require.NoError(t, commitOverBufferedUplink(t, coordinator.Options{}, 550_000, 550_000))
 }

@@ -73,6 +73,8 @@ func TestCountsNeedOnlyTheShardsOfTheirCounters(t *testing.T) {
 		cancel()
 		if err == nil {
 			require.Equal(t, len(tenants), jobCount)
+		} else if !errors.Is(err, context.DeadlineExceeded) {
+			require.ErrorIs(t, err, primakv.ErrUnavailable)
 		}
 		knownbug.Expect(t, err)
 	}
