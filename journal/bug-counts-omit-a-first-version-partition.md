@@ -22,3 +22,9 @@ In a serializable transaction that writes, the commit validates that range on al
 They are now expected failures, in which a wrong count still fails the test. Ending the support for running first-version producers would remove the whole cost.
 
 **Not changed.** Claims find such a partition only after the maintenance of partition 0, as the manual says.
+
+## Verdict of an independent reviewer (a model)
+
+**A trade-off: the proof holds while the store accepts that producer's transaction unchanged, so no design keeps exactness, availability and that producer.** "Cannot be refused" is too strong: a non-integer in each unused
+legacy counter would fail its `Add`, at 10,000 keys per tenant, and a gateway that knew the queue's layout could refuse it or add a flag to its commit, but would then alter any program's writes to such keys.
+The changelog of c4ec086 already demands that these producers be replaced, so every queue now pays for a program that it had ceased to support; counting without the unavailable shards in a queue that has never shown a legacy counter would be wrong only for such a producer's first writes, and only during that outage.

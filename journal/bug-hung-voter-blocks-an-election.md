@@ -26,6 +26,7 @@ The demotion with 2, 0, 2, 1 did not finish in 100 s. On three processes, one on
 had timed out after 40 s, and now committed within about 1 s (one run each).
 
 **Limits.** The shard waits until the sync has hung for 10 s. It still waits for the disk with five voters, beside an empty or stale voter, during a change of voters, and if only the hung node has the longest log.
+`TestGroupResumesBesideAHungDiskAndASecondFault`, an expected failure, has five voters and the empty one.
 After a split vote, a candidate waits about a minute for the hung node's probe response, by reasoning.
 
 **Tests.** `TestGroupResumesAfterARestartOfItsLeaderBesideAHungDisk` replaces the case of `TestGroupResumesAfterARestartBeforeADemotion` that was an expected failure. The other tests in `unsynced_vote_test.go`, and `TestModelWithUnsyncedVotes`, check where the vote must not count.

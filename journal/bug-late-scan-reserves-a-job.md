@@ -44,3 +44,8 @@ A first version missed that the second claim of a transaction starts behind the 
 
 **What remains.** If the scan has failed or the release is lost, claims can take later jobs before the reserved one for 500 ms (`TestClaimPassesNoJobWhoseReservationHasNoOwner`, an expected failure). The entry
 looks like that of a concurrent claim. A claim that waited for all reservations before its own entry would close that, at the price of a further scan in almost every claim of a busy partition. That was not attempted.
+
+## Verdict of an independent reviewer (a model)
+
+**A fix is left, and nothing proves the remaining case impossible.** A claim whose page has skipped an unconfirmed reservation could release its own entry and scan again, as it does before `ErrEmpty`; that would serialize the claims of a busy partition.
+Doing so only for a reservation that is still unconfirmed after 100 ms would spare running Go claims and shorten the 500 ms to that, but would stall claims beside a slow gateway worker, which confirms nothing.

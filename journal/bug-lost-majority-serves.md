@@ -27,3 +27,7 @@ The refusal that names those flags now demands that the lost nodes never run aga
 and a client that has had a timestamp of the new generation refuses the old oracle.
 
 **Test.** `TestLostMajorityThatReachesNoSurvivorServesNothing`, an expected failure.
+
+## Verdict of an independent reviewer (a model)
+
+**Proven.** The lost nodes receive no message that differs from those after a crash of the survivor. Any fix either stops the cluster at the loss of one node, or forbids the recovery from a minority.

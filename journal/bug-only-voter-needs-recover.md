@@ -49,3 +49,8 @@ A wiped node that has yet to join when the command runs is no recipient. `TestDe
 
 **Tests.** `TestOnlySurvivingReplicaResumesAfterARestartBesideAnotherNode`, `TestCopyOfTheOnlySurvivingReplicaLosesNoLaterWrite` and `TestRecoverBesideAnEmptyNodeOutlastsARestart` failed before.
 `TestDeadNodeReturnsAfterRecover` tolerates a second `recover` only if the wiped node had yet to join. `TestOnlyVoterResumesAfterARestart`, with a sole survivor, is an expected failure.
+
+## Verdict of an independent reviewer (a model)
+
+**A sole survivor: a trade-off.** The two runs hold, and the only way around them is to keep its shards closed until a second node has a copy, which would break the promise that one node serves after `recover`.
+**The other cases have a fix left,** since the proof does not cover them: reopen each shard when its own copy ends, which needs neither bound, and let the command register an empty node that has yet to join.

@@ -58,3 +58,7 @@ The prototype was not tuned, and on 6 and 12 nodes it failed some of those tests
 
 **Decision.** It is not shipped. It would turn every crash of any node into seconds without a commit on its shards, and let the slowest disk set the latency of the cluster, against the documented behavior beside a slow node.
 The fault that it covers needs a cut link, a crash and a restore of a running machine within 2 s of its snapshot, on a hypervisor that does not announce it.
+
+## Verdict of an independent reviewer (a model)
+
+**A trade-off.** The bound holds for every rule of acknowledgement, and the prototype shows that a fix exists. It would break the promise that a slow or crashed follower does not delay commits.

@@ -24,3 +24,8 @@ The same holds on a new machine, or in a new container without `/var/tmp`. A cop
 
 **Tests.** `TestSingleNodeRefusesStaleCopyAfterAReboot` had been an expected failure. `TestPersistentMarkerRefusesNoCurrentDirectory` covers the legitimate starts.
 `TestSingleNodeRefusesStaleCopyWithoutAnyMarker` is an expected failure.
+
+## Verdict of an independent reviewer (a model)
+
+**A restored machine: proven,** since nothing outside that machine takes part in its start. **A new container: a trade-off.** The directory could record that it had a marker, and refuse to start without one,
+which would break the unattended start of a current directory after a move, in a container without that volume, or after a cleanup of `/var/tmp`.

@@ -43,3 +43,9 @@ With it, the case of one copy and one empty disk waited. The case of two copies 
 The rule also stops the other run of the proof. The model needed an operator after two steps, a restart of one node and the loss of another's disk, and 19 scripted tests of `internal/multiraft` failed, among them
 `TestRestartOfAllNodesToleratesOneLostDisk`. So it withdraws the promise that a group resumes after a power loss with one empty disk, which is within the fault model, to cover a part of two overlapping losses, which are not.
 That is a choice between two promises, and no impossibility.
+
+## Verdict of an independent reviewer (a model)
+
+**Two copies on three nodes: proven. One copy and one empty disk: a trade-off** against resuming after a power loss with one empty disk.
+**In a larger cluster, a narrower fix is left,** because the proof assumes that no other process or disk has seen the writes, and each node reports its commit indexes to the metadata leader.
+That leader could keep each group's highest reported entry, and tell a starting replica whose log ends before it that it is stale; this would miss the writes since the last report, and cannot be a condition of an election without making shards depend on the metadata group.

@@ -33,3 +33,8 @@ and `TestWipedNodeTakesNoIDOfAnotherClusterThatHadItsAddress` failed before the 
 cover recreation. `TestNodeOnANewMachineJoinsNoOtherClusterThatHasAllItsSeeds` is an expected failure.
 
 **Cost.** A new node beside a dead seed joins up to 6 s later. If another cluster still has its address as a member, or is in its marker, it needs `--cluster-id`, or that seed.
+
+## Verdict of an independent reviewer (a model)
+
+**A trade-off.** The inputs are indeed those of a new node of the other cluster, so each fix breaks a documented join. Waiting for every silent seed would break the unattended replacement of a dead seed,
+and still join another cluster whose live nodes have all the seeds' addresses; only a mandatory `--cluster-id` covers both.

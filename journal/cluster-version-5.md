@@ -11,6 +11,20 @@ All stored changes belong to one version. `internal/wire/testdata/stored_schema.
 Fields that are only sent, and that c4ec086 ignores, are not gated: the evidence of a leader's rollback, the hints of the wait queue, and some details of reports and tokens. Gating them
 would have delayed fixes for lost data until the finalization. An old leader does refuse new fields of requests that it may log, so `recover` [omits them or refuses to start](bug-recover-fails-on-the-previous-release.md).
 
+These later changes are not gated either. A reviewer (a model) checked them by reading.
+
+| change | beside c4ec086 |
+| --- | --- |
+| `ScanResponse.reservation_id`, `has_unconfirmed_reservation`, `ConfirmReservationsRequest` | An old leader sets neither field. An old node refuses the request, whose answer nobody awaits, and the reservation stays unconfirmed. |
+| `Error.unresolved_lock` | An old client ignores it. A new one answers with requests that the old release has. |
+| `RaftMessage.peer_clocks` | It is ignored, and an old leader passes on no clocks. |
+| `RaftMessage.unsynced_challenge` | Such a vote has no `challenge`, so an old candidate discards it. |
+| the vote in the restart marker | It is in padding that the old release neither reads nor clears. A value that lags refutes no disk. |
+| the durable end in `EXTENT-1`, the commit marker, the cluster marker | The old release opens none of these files. The first two stay lower bounds while it runs. |
+| the cancellation of a pending version | It clears a field that the old release has. |
+
+`NodeIdentity.watched_runs`, `FreezeRequest.takeover_count` and the second voter of `recover` are gated.
+
 ## Test
 
 `TestRollingUpgrade` builds c4ec086 from the Git history, and runs an upgrade, a rollback, a second upgrade and the finalization under load, with and without crashes.

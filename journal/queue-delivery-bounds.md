@@ -50,3 +50,9 @@ the bug, or an error, which denies writes that are committed. It cannot change t
 | Hold the job until A's worker answers. | In D, the job is stranded. |
 | Abort a commit whose lease has expired. | It covers only delays before the decision. A transaction that takes longer than `LeaseDuration`, such as one that claims and completes its job, would never commit. |
 | Start the stored lease at the commit. | The returned `Expiry` is as stale as before, and no longer the stored one, which `CompleteIf` needs. |
+
+## Verdict of an independent reviewer (a model)
+
+- **The lease of `Claim`: proven.** The response to a decided commit can be delayed beyond any value that was returned before it.
+- **Deletion: proven if the process exits,** since the lemma covers any number of messages. If it resumes, it is a trade-off: the worker still has the record and could store it again, which would break "a deletion is final".
+- **Attempt numbers: a trade-off.** That `Job.Attempt` cannot equal the number of deliveries is proven. Distinct values are possible, as `Lease.Attempt` shows, but would break "a claim that is not returned is no attempt".

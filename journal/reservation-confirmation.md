@@ -25,3 +25,8 @@ Two alternating runs of 6 s each, on 4 shared CPUs: `bench jobqueue --tenants 1 
 With the default flags it had 11,634 and 11,879 before, and 14,015 and 15,423 after, which is presumably noise. The later build also had other fixes.
 
 **Limits.** A client that dies, or whose context ends, after its confirmation hides the job for the rest of the documented 500 ms. A `jobqueue.Txn` that does not wrap the Go client does not see the report.
+
+## Verdict of an independent reviewer (a model)
+
+**A dead client (`TestReservationOfADeadClientCausesNoErrEmpty`): proven,** since the leader cannot tell it from an open transaction, whose job a claim must skip. `Client.Close` could release the reservations of open transactions, and does not.
+**Another `Txn` (`TestReservationWithoutAnOwnerCausesNoErrEmptyInAnotherTxn`): a fix is left.** It needs an optional method by which such an implementation reports unconfirmed reservations. Both tests are expected failures.

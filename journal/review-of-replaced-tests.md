@@ -162,3 +162,26 @@ These changes are as strict, by reading:
 | `requireOnlyMissingReplica` | It allows exactly one problem, which is true of those clusters. |
 
 The gateway's part of [the fix for `SkipLocked` reruns](bug-rerun-stops-skip-locked-workers.md) had no test. `TestRetryTokenAfterASkipLockedScanHasOnlyContendedKeys` fails without it.
+
+## Third review
+
+An independent reviewer (a model) read the diff of every test that was changed or deleted after 4a903669. It ran no mutation tests, and nobody else has checked what it restored.
+
+| test | what was lost | action |
+| --- | --- | --- |
+| `failCommitAfterQueueScan` | The failed commit no longer held a lock on the scanned shard, which is the case that its two tests are about. | Restored with a third shard. |
+| `TestFirstPrewriteFailureAbortsAllParticipants`, `TestOtherFailuresPrecedeAFailedCondition` | No failure met a pending prewrite of the primary, which large and contended commits still have. | The first runs both orders. `TestFailureOfAPendingPrimaryPrewritePrecedesAFailedCondition` has the other case. |
+| `TestCommitFinishesBehindTwoBufferedUploads` | The commit with an explicit TTL. | Restored. |
+| `TestCountsNeedOnlyTheShardsOfTheirCounters` | It became an expected failure that accepted any error. | It accepts only the outage's. The lost availability is [a trade-off](bug-counts-omit-a-first-version-partition.md). |
+| `TestRoundTrips`, `TestLogSyncsTwicePerGroup` | Two round trips, and one sync per group. | Kept, as the costs of fixes. Both require exact counts. |
+| the simulator's crashes | A quarter instead of half lose all markers. | Kept. Every earlier state is still reached, and the other quarter is a real reboot. |
+
+These are as strict or stricter:
+
+| change | why |
+| --- | --- |
+| the other scripted tests of the coordinator | They answer the primary first, and keep their assertions. |
+| `simulateReboot` | Deleting the new marker keeps the old scenario, in which no marker gives evidence. |
+| the wiped node | The scenario without a marker is still an expected failure, under another name. |
+| the log's extent | The erased record needs no idle second, and is checked in five positions. |
+| the election model | It prunes fewer states: empty disks, and copies that lack only a vote, are searched too. |

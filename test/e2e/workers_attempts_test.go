@@ -150,7 +150,7 @@ func TestExampleWorkersReleaseAClaimThatThePreviousReleaseRevoked(t *testing.T) 
 		e.requireReleaseOfLastAttempt(func(id jobqueue.ID) {
 			e.revokeLease(id)
 			// That release writes no revocation list.
-			e.commitInProxy(func(txn *primakv.Txn) error { return txn.Delete(layout.Keys(queuePrefix).AppendRevocations(nil, layout.ID(id))) })
+			e.commitInProxy(func(txn *primakv.Txn) error { return txn.Delete(layout.Keys(queuePrefix).AppendRevocations(nil, id)) })
 		})
 	})
 }
