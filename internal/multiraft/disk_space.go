@@ -105,6 +105,21 @@ func (r *replica) hasRoomForChunks(chunks []*wire.SnapshotChunk) bool {
 	return diskspace.HasRoomFor(r.worker.config.GetDiskSpace(), size*maxSnapshotsPerNode)
 }
 
+// tryClaimDiskSpace reports whether r.incoming may continue. Snapshots that fit one by one can together exhaust the disk,
+// which stops the writes of all its shards. The first to find it critical therefore excludes the others until it ends: their
+// abort frees their space, and its installation that of the old replica. The metadata group is small, and must not wait.
+func (r *replica) tryClaimDiskSpace() bool {
+	if r.group == keyspace.MetadataGroup {
+		return true
+	}
+	exclusive := &r.worker.host.incomingSnapshots.exclusiveTransfer
+	if diskspace.GetLevel(r.worker.config.GetDiskSpace()) >= diskspace.Critical {
+		exclusive.CompareAndSwap(nil, r.incoming)
+	}
+	transfer := exclusive.Load()
+	return transfer == nil || transfer == r.incoming
+}
+
 // hasRoomForSnapshot reports whether the node of p can store size more bytes beside its current replica.
 func (r *replica) hasRoomForSnapshot(p *peer, size int64) bool {
 	nodeID := keyspace.GetNodeID(p.id)

@@ -1,11 +1,14 @@
 package multiraft
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -87,5 +90,33 @@ func TestFollowerBesideFullPeersAppendsNoMoreThanItsFreeSpace(t *testing.T) {
 	c.Advance(5 * time.Second)
 	require.LessOrEqual(t, getLogEnd()-logEnd, int64(freeBytes))
 	c.setFreeSpace(testReserveBytes/2, testReserveBytes/2, testReserveBytes/2)
+	c.waitUntilConverged()
+}
+
+// Each sender checks only that its own snapshot fits.
+func TestOnlyOneSnapshotAtATimeUsesACriticalDisk(t *testing.T) {
+	c := startClusterWithLaggingGroups(t)
+	countWritingTransfers := func() (count int) {
+		for group := keyspace.MetadataGroup + 1; group < laggingGroupCount; group++ {
+			if r := c.getReplica(3, group); r != nil && r.incoming != nil && r.incoming.nextSequence > 1 {
+				count++
+			}
+		}
+		return count
+	}
+	c.waitUntil(5*time.Second, func() bool { return countWritingTransfers() > 1 })
+	c.getNode(3).diskSpace = &wire.DiskSpace{FreeBytes: testReserveBytes / 2, ReserveBytes: testReserveBytes}
+	acknowledgedCounts := map[keyspace.GroupID]int{} // Of the transfers in progress.
+	c.filter = func(message *wire.RaftMessage) bool {
+		if ack := message.Ack; ack != nil && message.Group != keyspace.MetadataGroup {
+			if acknowledgedCounts[message.Group]++; ack.Result != wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN {
+				delete(acknowledgedCounts, message.Group)
+			}
+			// The first acknowledgement may be for a write that was already running.
+			continuing := slices.DeleteFunc(slices.Collect(maps.Values(acknowledgedCounts)), func(count int) bool { return count == 1 })
+			require.LessOrEqual(t, len(continuing), 1)
+		}
+		return true
+	}
 	c.waitUntilConverged()
 }

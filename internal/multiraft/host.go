@@ -56,7 +56,7 @@ type Host struct {
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
 
 	outgoingSnapshots outgoingSnapshotSlots
-	incomingSnapshots snapshotSlots
+	incomingSnapshots incomingSnapshotSlots
 }
 
 // Open recovers the stored replicas and starts them on config.Loops.

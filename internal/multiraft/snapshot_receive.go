@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"sync/atomic"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/primakv/primakv/internal/engine"
@@ -20,6 +22,17 @@ type incomingSnapshot struct {
 	idleTicks    int
 	isWriting    bool // Work outside the loop uses space and writer.
 	isInstalling bool // That work makes space the replica's state.
+}
+
+// incomingSnapshotSlots also records the only transfer that may continue on a critical disk. See tryClaimDiskSpace.
+type incomingSnapshotSlots struct {
+	snapshotSlots
+	exclusiveTransfer atomic.Pointer[incomingSnapshot]
+}
+
+func (s *incomingSnapshotSlots) releaseForTransfer(transfer *incomingSnapshot) {
+	s.exclusiveTransfer.CompareAndSwap(transfer, nil)
+	s.release()
 }
 
 func (r *replica) isInstallingSnapshot() bool { return r.incoming != nil && r.incoming.isInstalling }
@@ -110,7 +123,7 @@ func (r *replica) writeReceivedChunks() {
 		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
 		return
 	}
-	if !r.hasRoomForChunks(chunks) {
+	if !r.hasRoomForChunks(chunks) || !r.tryClaimDiskSpace() {
 		r.abortIncomingSnapshot()
 		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)
 		return
@@ -194,7 +207,7 @@ func (r *replica) switchToSnapshot(state *wire.ReplicaState, done func(successor
 	}, func() {
 		r.logger.Info("installed snapshot", "index", state.AppliedIndex, "chunk_count", transfer.nextSequence, "is_repair", r.needsRepair())
 		r.incoming = nil
-		w.host.incomingSnapshots.release()
+		w.host.incomingSnapshots.releaseForTransfer(transfer)
 		w.destroyReplica(r)
 		installed := newStore(w.config, transfer.space, state)
 		if state.LogSpace != 0 {
@@ -231,6 +244,6 @@ func (r *replica) abortIncomingSnapshot() {
 // discardIncomingSnapshot follows the last write of an aborted transfer. A node whose writes hang therefore
 // runs out of slots, and refuses further snapshots.
 func (w *worker) discardIncomingSnapshot(transfer *incomingSnapshot) {
-	w.host.incomingSnapshots.release()
+	w.host.incomingSnapshots.releaseForTransfer(transfer)
 	w.dropSpace(transfer.space)
 }
