@@ -18,6 +18,15 @@ func (b *block) appendEntry(key, value []byte) {
 	b.entryCount++
 }
 
+// listKeys returns slices of b.data.
+func (b *block) listKeys() (keys [][]byte, err error) {
+	err = visitEntries(b.data, func(key, _ []byte) error {
+		keys = append(keys, key)
+		return nil
+	})
+	return keys, err
+}
+
 // visitEntries calls visit with slices of data, until that fails. It refuses an entry that a cluster
 // would refuse.
 func visitEntries(data []byte, visit func(key, value []byte) error) error {

@@ -44,5 +44,5 @@ func (r *restoreRun) migrateLoadStart(fence coordinator.Fence) {
 
 // deleteMarker precedes the entries of a rerun, which write markerKey again if the backup has it.
 func (r *restoreRun) deleteMarker(ctx context.Context) error {
-	return r.runWrite(ctx, func(txn *client.Txn) error { return txn.Delete(markerKey) })
+	return r.runWrite(ctx, func(_ context.Context, txn *client.Txn) error { return txn.Delete(markerKey) })
 }

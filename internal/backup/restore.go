@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -37,6 +38,7 @@ type restoreRun struct {
 	id       string
 	window   *transferWindow
 	state    *wire.RestoreState // The latest that the metadata group has reported.
+	isRerun  bool               // An earlier run may have written keys.
 	// loadFence has the state of each shard before the first batch of this run.
 	loadFence coordinator.Fence
 	// absentKey is nil, or a key of the backup that a shard lacks and that this run must not write.
@@ -70,8 +72,8 @@ func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
 	if err != nil {
 		return err
 	}
-	isRerun := r.state.Phase == wire.RestorePhase_RESTORE_LOADING
-	if !isRerun {
+	r.isRerun = r.state.Phase == wire.RestorePhase_RESTORE_LOADING
+	if !r.isRerun {
 		if err := r.startLoading(ctx, chooseLoadStart(fence)); err != nil {
 			return err
 		}
@@ -82,7 +84,7 @@ func (r *restoreRun) loadFile(ctx context.Context, file *File) error {
 	if r.loadFence, err = r.fenceShards(ctx, coordinator.LoadProgress{Load: r.state.LoadStartTs + 1, Checksum: r.checksum}); err != nil {
 		return err
 	}
-	if isRerun && r.isWritable(r.findShard(markerKey)) {
+	if r.isRerun && r.isWritable(r.findShard(markerKey)) {
 		if err := r.deleteMarker(ctx); err != nil {
 			return err
 		}
@@ -163,7 +165,7 @@ func (r *restoreRun) loadBatch(ctx context.Context, shard *wire.FenceResponse, b
 			if !r.isWritable(shard) {
 				return len(batch.data), r.findAbsentKey(ctx, batch)
 			}
-			return len(batch.data), r.runWrite(ctx, func(txn *client.Txn) error { return visitEntries(batch.data, txn.Put) })
+			return len(batch.data), r.runWrite(ctx, func(ctx context.Context, txn *client.Txn) error { return r.putEntries(ctx, txn, batch) })
 		})
 	}
 	if err == nil {
@@ -172,14 +174,38 @@ func (r *restoreRun) loadBatch(ctx context.Context, shard *wire.FenceResponse, b
 	return err
 }
 
+// putEntries omits the keys that an earlier run has written. An overwrite would keep the replaced value on the disk, so a
+// rerun would need more space than one run. If a forced election loses such a key after the read, finishLoading
+// notices that by the shard's epoch, as it does for a write. No application has written to the shard, so the values are no larger than batch.
+func (r *restoreRun) putEntries(ctx context.Context, txn *client.Txn, batch block) error {
+	if !r.isRerun {
+		return visitEntries(batch.data, txn.Put)
+	}
+	keys, err := batch.listKeys()
+	if err != nil {
+		return err
+	}
+	storedValues, err := txn.BatchGet(ctx, keys)
+	if err != nil {
+		return err
+	}
+	return visitEntries(batch.data, func(key, value []byte) error {
+		stored := storedValues[0]
+		if storedValues = storedValues[1:]; stored != nil && bytes.Equal(stored, value) {
+			return nil
+		}
+		return txn.Put(key, value)
+	})
+}
+
 // runWrite commits the writes of body, unless another run has taken over.
-func (r *restoreRun) runWrite(ctx context.Context, body func(*client.Txn) error) error {
+func (r *restoreRun) runWrite(ctx context.Context, body func(context.Context, *client.Txn) error) error {
 	return retryTransient(ctx, r.options.Timeout, func(ctx context.Context) error {
 		err := r.runTxn(ctx, func(ctx context.Context, txn *client.Txn) error {
 			if err := r.checkCurrent(ctx, txn); err != nil {
 				return err
 			}
-			return body(txn)
+			return body(ctx, txn)
 		})
 		if unknown, ok := errors.AsType[*coordinator.OutcomeUnknownError](err); ok {
 			return unknown.Cause // A rerun repeats the writes, whatever their outcome.

@@ -174,3 +174,31 @@ func TestRestoreWithSmallLoadShareIsNotRefused(t *testing.T) {
 	}}
 	require.NoError(t, openEntries(t, newEntries("restored")).Restore(t.Context(), restorer, options))
 }
+
+// An overwrite would take disk space that an uninterrupted restore does not need.
+func TestRerunWritesNoKeyThatIsAlreadyRestored(t *testing.T) {
+	endpoints := startNodes(t)
+	restorer, observer := openClient(t, endpoints), openClient(t, endpoints)
+	observer.IgnoreRestore()
+	entries := newEntries("") // An empty value differs from an absent key.
+	file := openEntries(t, entries)
+	ctx, cancel := context.WithCancel(t.Context())
+	require.ErrorIs(t, file.Restore(ctx, restorer, newOptions(cancel)), ErrIncomplete)
+
+	var writes []coordinator.WatchCondition
+	txn, err := observer.Begin(t.Context(), coordinator.Options{})
+	require.NoError(t, err)
+	defer txn.Release()
+	for entry, err := range txn.Scan(t.Context(), coordinator.KeyRange{}, coordinator.ScanOptions{}) {
+		require.NoError(t, err)
+		writes = append(writes, txn.Watch(coordinator.KeyRange{Start: entry.Key, End: keyspace.Successor(entry.Key)}))
+	}
+	require.NotEmpty(t, writes)
+	require.Less(t, len(writes), len(entries))
+
+	require.NoError(t, file.Restore(t.Context(), restorer, newOptions(func() {})))
+	require.Equal(t, entries, backUpEntries(t, restorer, newOptions(func() {})))
+	index, err := observer.WaitWithTimeout(t.Context(), writes, time.Millisecond)
+	require.NoError(t, err)
+	require.Equal(t, coordinator.NoCondition, index, "the rerun has overwritten a key")
+}

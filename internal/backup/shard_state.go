@@ -14,7 +14,7 @@ import (
 // of its own log. A run therefore decides for each shard from that shard's records alone:
 //
 //   - With the end of the load, the shard has received all of its keys, and is skipped.
-//   - Otherwise, without an application's write since the start of the load, all of its keys are written.
+//   - Otherwise, without an application's write since the start of the load, each key that lacks the backup's value is written.
 //   - Otherwise none is written, because an absent key may have been deleted. The run fails if one is absent.
 
 // maxCheckedKeyCount bounds the response to one read, whose values may be far larger than those of the backup.
@@ -54,11 +54,7 @@ func chooseLoadStart(fence coordinator.Fence) keyspace.Timestamp {
 
 // findAbsentKey sets r.absentKey if the cluster lacks a key of batch.
 func (r *restoreRun) findAbsentKey(ctx context.Context, batch block) error {
-	var batchKeys [][]byte
-	err := visitEntries(batch.data, func(key, _ []byte) error {
-		batchKeys = append(batchKeys, key)
-		return nil
-	})
+	batchKeys, err := batch.listKeys()
 	for keys := range slices.Chunk(batchKeys, maxCheckedKeyCount) {
 		if err != nil || r.absentKey.Load() != nil {
 			break

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/volume"
 	"github.com/primakv/primakv/test/diskfault/smalldisk"
 )
@@ -73,22 +74,44 @@ func TestCompactionThatDoesNotFitFailsAlone(t *testing.T) {
 	}
 }
 
-func TestFullDiskRemovesOverwrittenValuesWithoutFurtherWrites(t *testing.T) {
+// loadLastLevelOfAmpleDisk returns an engine with the table sizes of a small disk, and the size of its tables.
+func loadLastLevelOfAmpleDisk(t *testing.T) (*Pebble, *smalldisk.FS, uint64) {
 	engine, disk := loadSmallDisk(t, time.Millisecond)
 	space := getSpaceRegion(1)
 	disk.SetCapacity(4 * smallDiskSize)
-	require.Eventually(t, func() bool { return !engine.isDiskFull() }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return diskspace.GetLevel(engine.config.Volume.GetSpace()) == diskspace.Ample }, time.Minute, time.Millisecond)
 	require.NoError(t, engine.db.Compact(t.Context(), space.start, space.end, false))
-	loadedSize := measureTables(engine)
-	random, value := rand.NewChaCha8([32]byte{1}), make([]byte, 4<<10)
-	for offset := range 8 {
-		writeFlushed(engine, smallDiskKeyCount/40, func(batch Batch, index int) {
-			_, _ = random.Read(value)
-			batch.Set(formatReclaimKey(40*index+offset), value)
+	return engine, disk, measureTables(engine)
+}
+
+func TestFullDiskRemovesOverwrittenValuesWithoutFurtherWrites(t *testing.T) {
+	for name, capacity := range map[string]int64{"critical": smallDiskSize, "full": 180 * mebibyte} {
+		t.Run(name, func(t *testing.T) {
+			engine, disk, loadedSize := loadLastLevelOfAmpleDisk(t)
+			random, value := rand.NewChaCha8([32]byte{1}), make([]byte, 4<<10)
+			for offset := range 8 {
+				writeFlushed(engine, smallDiskKeyCount/40, func(batch Batch, index int) {
+					_, _ = random.Read(value)
+					batch.Set(formatReclaimKey(40*index+offset), value)
+				})
+			}
+			require.Eventually(t, func() bool { return !engine.scheduler.isMakingProgress() }, time.Minute, time.Millisecond)
+			require.Greater(t, measureTables(engine), loadedSize+12*mebibyte)
+			disk.SetCapacity(capacity)
+			require.Eventually(t, func() bool { return measureTables(engine) < loadedSize+6*mebibyte }, time.Minute, time.Millisecond)
 		})
 	}
+}
+
+func TestFullDiskRemovesValuesThatLevel0Overwrites(t *testing.T) {
+	engine, disk, loadedSize := loadLastLevelOfAmpleDisk(t)
+	random, value := rand.NewChaCha8([32]byte{1}), make([]byte, 4<<10)
+	writeFlushed(engine, 400, func(batch Batch, index int) {
+		_, _ = random.Read(value)
+		batch.Set(formatReclaimKey(index), value)
+	})
 	require.Eventually(t, func() bool { return !engine.scheduler.isMakingProgress() }, time.Minute, time.Millisecond)
-	require.Greater(t, measureTables(engine), loadedSize+12*mebibyte)
+	require.Greater(t, measureTables(engine), loadedSize+mebibyte)
 	disk.SetCapacity(smallDiskSize)
-	require.Eventually(t, func() bool { return measureTables(engine) < loadedSize+6*mebibyte }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return measureTables(engine) < loadedSize+mebibyte/2 }, time.Minute, time.Millisecond)
 }
