@@ -14,6 +14,6 @@ because [the margin for the log](bug-replacement-fills-the-survivors.md) follows
 **Cost.** While a node is down or draining, balancing skips each target that could not take all its replicas alone.
 
 **Limit.** Moves that precede the failure or the drain are not undone. If a cluster at its reserve has been balanced over one more node, the margin can block the return to the old node count, and `status` asks for space.
-To replace a live node of such a cluster, start the drain before the new node.
+To replace a live node of such a cluster, start the drain before the new node. `TestDrainFinishesAfterBalancingOverAnAddedNode` is an expected failure.
 
 **Tests.** `TestBalancingLeavesRoomForTheReplicasOfANodeThatIsDown` left 4 shards on the dead node without the fix. `TestNodeThatIsDownDelaysNoBalancingOnLargeDisks` bounds the cost.

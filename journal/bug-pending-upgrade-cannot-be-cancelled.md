@@ -18,7 +18,7 @@
 Later, `upgrade finalize` must be repeated, which that manual also allows. An explicit cancellation would be a new command.
 
 **Limits.** The fourth version does not cancel, so the 5 minutes count only while a node of this release leads the metadata group. A node keeps its raised `FORMAT` if it learns of the
-cancellation through `recover`, or had crashed between raising `FORMAT` and storing the pending map.
+cancellation through `recover`, or had crashed between raising `FORMAT` and storing the pending map (`TestCancellationLowersTheDirectoryVersionOfANodeThatHasNotStoredThePendingMap`, an expected failure).
 
 **Tests.** `TestPendingUpgradeEndsAfterARollback` had been an expected failure, and now also checks the directories and a second finalization.
 `TestSecondFinalizationIgnoresADelayedReportOfTheFirst` fails without the first guard. `TestOnlyACancellationLowersTheDirectoryVersion` covers the node's part of the third.
