@@ -16,3 +16,8 @@ which does not exclude a fork. `TestRemovedFollowerSuppliesValueOfItsLastEntryAf
 **Limit.** A checkpoint that holds a committed fork is still accepted if the leader no longer has the checksums of its last entries.
 
 **Tests.** `TestRemovedReplicaAppliesNoForkedEntry` failed in 4 of its 6 cases with `group 0 has value 3 at index 1, expected 2`. `TestForkedCheckpointIsNoSource` also failed without the fix.
+
+## Verdict of an independent reviewer (a model)
+
+**The limit is a trade-off.** The leader could accept only a checkpoint whose checksums it can confirm, which would end the repair from any replica that was removed before the start of its log, the last readable copy of that key.
+`TestForkedCheckpointIsNoSourceAfterLogTruncation` is an expected failure; it alters a checkpoint's checksum, and does not run the faults that commit a fork.
