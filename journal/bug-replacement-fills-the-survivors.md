@@ -21,7 +21,7 @@ the overfilled target limits its other shards, whose copies then have priority t
 The same tester then showed on real nodes that a light load suffices: the log takes a survivor below its reserve for seconds, and the copies of that moment stay. Hence the bound by the member's replica count.
 `TestTwoSurvivorsBrieflyBelowTheirReserveDoNotLetTheThirdFill` failed without it.
 
-**Cost.** The shards that fit nowhere keep two replicas until space or a node is added. The size is a mean, so a shard far above it can still take its target below the reserve.
+**Cost.** The shards that fit nowhere keep two replicas until space or a node is added. The size was at first only [a mean](bug-large-shard-overfills-its-target.md).
 Nodes of the previous release report no size, and without any size the old rule applies.
 
 **Tests.** `TestReplacementLeavesEachSurvivorAboveItsReserve` failed with `node 1 has 16 replicas`. `TestStatusNamesADrainThatFitsNoDisk` fails without the rule too. `TestSurvivorJustAboveItsReserveDoesNotLetTheOthersFill` fails with the first rule. All simulate the disk sizes.

@@ -18,6 +18,7 @@ func ObserveCluster(status *wire.ClusterStatus) placement.Observation {
 	}
 	for _, group := range ListGroups(status) {
 		observation.Leaders, observation.Replicas = append(observation.Leaders, GetLeader(group)), append(observation.Replicas, group.Replicas)
+		observation.StoredBytes = append(observation.StoredBytes, group.StoredBytes)
 	}
 	return observation
 }

@@ -63,7 +63,7 @@ func addReplicas(groups []*wire.GroupStatus, node *wire.Node, report *wire.NodeR
 			continue
 		}
 		group := groups[status.Group]
-		group.Replicas = append(group.Replicas, status)
+		group.Replicas, group.StoredBytes = append(group.Replicas, status), max(group.StoredBytes, replica.StoredBytes)
 		if status.Term > group.Term && status.LeaderNodeId != 0 {
 			group.Term, group.LeaderNodeId, group.LeaderAddress, group.Report = status.Term, 0, "", nil
 		}

@@ -27,6 +27,8 @@ type Engine interface {
 	ListSpaces() []SpaceID
 	// MeasureSpace returns about the bytes of disk that the space id occupies. It may block.
 	MeasureSpace(id SpaceID) int64
+	// MeasureSpaces returns MeasureSpace of all spaces, at about the cost of one call. It may omit empty ones.
+	MeasureSpaces() map[SpaceID]int64
 	// DropSpace deletes all keys of the space id, even if it is damaged. It may block.
 	DropSpace(id SpaceID)
 	// GetDamage returns the first *DamageError that a read, a compaction or the scrub has found in the

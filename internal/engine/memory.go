@@ -99,6 +99,15 @@ func (m *Memory) MeasureSpace(id SpaceID) (size int64) {
 	return size
 }
 
+// MeasureSpaces implements Engine.
+func (m *Memory) MeasureSpaces() map[SpaceID]int64 {
+	sizes := map[SpaceID]int64{}
+	for _, id := range m.ListSpaces() {
+		sizes[id] = m.MeasureSpace(id)
+	}
+	return sizes
+}
+
 // DropSpace implements Engine.
 func (m *Memory) DropSpace(id SpaceID) {
 	batch := m.Space(id).NewBatch()

@@ -276,12 +276,19 @@ func (p *Pebble) listSpacesWithTables() (ids []SpaceID, err error) {
 }
 
 // MeasureSpace implements Engine.
-func (p *Pebble) MeasureSpace(id SpaceID) (size int64) {
-	space := getSpaceRegion(id)
-	for _, table := range slices.Concat(p.listLevels(pebble.WithKeyRangeFilter(space.start, space.end))...) {
-		size += int64(table.Size)
+func (p *Pebble) MeasureSpace(id SpaceID) int64 { return p.MeasureSpaces()[id] }
+
+// MeasureSpaces implements Engine. No table holds keys of two spaces: see findSpanEnd.
+func (p *Pebble) MeasureSpaces() map[SpaceID]int64 {
+	sizes := map[SpaceID]int64{}
+	for _, level := range p.listLevels() {
+		for _, table := range level {
+			if key := table.Smallest.UserKey; !flushCountRegion.contains(key) {
+				sizes[decodeSpaceID(key)] += int64(table.Size)
+			}
+		}
 	}
-	return size
+	return sizes
 }
 
 // DropSpace implements Engine. A range deletion would make compactions read the tables.

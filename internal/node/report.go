@@ -30,6 +30,7 @@ type reporter struct {
 	generation        uint64        // Of the one timer that is not superseded.
 	isSending         bool
 	durableMapVersion uint64 // A lower bound for the map in the stored identity.
+	replicaSizes      replicaSizes
 }
 
 func (n *Node) reportSoon() {
@@ -48,6 +49,7 @@ func (n *Node) scheduleReport(delay time.Duration) {
 		}
 		n.scheduleReport(min(2*delay, max(interval, 2*firstReportDelay)))
 		if host := n.host.Load(); host != nil {
+			n.refreshReplicaSizes(host)
 			n.collectReport(host, n.sendReport)
 		}
 	})
@@ -74,7 +76,9 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			maps.Copy(reportsByGroup, reports)
 		}
 		for _, status := range statuses {
-			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Status: status, Shard: reportsByGroup[status.Group]})
+			report.Replicas = append(report.Replicas, &wire.ReplicaReport{
+				Status: status, Shard: reportsByGroup[status.Group], StoredBytes: n.reporter.replicaSizes.bytesByGroup[status.Group],
+			})
 		}
 		slices.SortFunc(report.Replicas, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Status.Group, b.Status.Group) })
 		n.status.Store(&Status{

@@ -29,15 +29,28 @@ func (l *layout) estimateShardSize() int64 {
 	return dataBytes / max(replicaCount, 1)
 }
 
+// setShardSizes takes the size of each shard from storedBytes, but at least the mean, which is more recent and includes the
+// files that belong to no replica.
+func (l *layout) setShardSizes(storedBytes []int64) {
+	meanSize := l.estimateShardSize()
+	for _, shard := range l.groups[1:] {
+		shard.addCounts(-1)
+		if shard.size = meanSize; int(shard.id) < len(storedBytes) {
+			shard.size = max(meanSize, storedBytes[shard.id])
+		}
+		shard.addCounts(+1)
+	}
+}
+
 // hasRoomFor reports whether candidate stays above its disk reserve with a replica of g in place of excluded, which may be nil.
 // Below it, all shards of candidate would refuse new data. It keeps a margin for its log, or as much as the fullest remaining
 // member above its reserve has. The copy has priority only if g and all shards of candidate refuse new data anyway, and
 // candidate gets no more replicas than the full member has: that member may be below its reserve only until its log is released.
 func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
-	if g.id == keyspace.MetadataGroup || l.shardSize == 0 {
+	if g.size == 0 {
 		return true
 	}
-	size := int64(candidate.incomingCount+1) * l.shardSize
+	size := candidate.incomingBytes + g.size
 	margin := candidate.computeLogMargin(size)
 	for _, member := range g.members {
 		switch {
@@ -55,9 +68,9 @@ func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 func (l *layout) countRepairBytes() {
 	for _, shard := range l.groups[1:] {
 		if shard.hasDownOrLeavingMember() || len(shard.members) < shardReplicaCount {
-			l.repairBytes += l.shardSize
+			l.repairBytes += shard.size
 			for _, member := range shard.members {
-				member.ownRepairBytes += l.shardSize
+				member.ownRepairBytes += shard.size
 			}
 		}
 	}
@@ -67,10 +80,10 @@ func (l *layout) countRepairBytes() {
 // repair may assign to it. No move is ever undone to make room, so hasRoomFor must hold for those repairs with any margin.
 func (l *layout) hasRoomBesideRepairs(g *group, candidate *node) bool {
 	repairBytes := l.repairBytes - candidate.ownRepairBytes
-	if g.id == keyspace.MetadataGroup || repairBytes == 0 {
+	if g.size == 0 || repairBytes == 0 {
 		return true
 	}
-	size := int64(candidate.incomingCount+1)*l.shardSize + repairBytes
+	size := candidate.incomingBytes + g.size + repairBytes
 	return diskspace.ProjectHeadroom(candidate.disk, size) >= candidate.computeLogMargin(size)
 }
 

@@ -17,6 +17,7 @@ type diskCluster struct {
 	clusterMap *wire.ClusterMap
 	health     map[uint32]Health
 	totalBytes int64
+	shardSizes []int64 // Indexed by group.
 }
 
 // newDiskCluster returns 4 nodes with 24 shard replicas each, and disks that hold capacity replicas above their reserve.
@@ -25,6 +26,7 @@ func newDiskCluster(capacity int64) *diskCluster {
 	return &diskCluster{
 		clusterMap: topology{4, 1, 1, 32}.createMap(), health: map[uint32]Health{},
 		totalBytes: capacity*testShardSize + reserveBytes + testShardSize/2,
+		shardSizes: append([]int64{0}, slices.Repeat([]int64{testShardSize}, 32)...),
 	}
 }
 
@@ -33,9 +35,9 @@ func (c *diskCluster) measureDisk(nodeID uint32) *wire.DiskSpace {
 		return nil
 	}
 	space := &wire.DiskSpace{TotalBytes: c.totalBytes}
-	for _, shard := range c.clusterMap.Groups[1:] {
-		if slices.Contains(shard.NodeIds, nodeID) {
-			space.DataBytes += testShardSize
+	for id, assigned := range c.clusterMap.Groups {
+		if slices.Contains(assigned.NodeIds, nodeID) {
+			space.DataBytes += c.shardSizes[id]
 		}
 	}
 	space.FreeBytes = c.totalBytes - space.DataBytes
@@ -46,7 +48,7 @@ func (c *diskCluster) measureDisk(nodeID uint32) *wire.DiskSpace {
 // observeCluster describes c after all its moves have finished.
 func (c *diskCluster) observeCluster() Observation {
 	observation := observeSettled(c.clusterMap, c.health)
-	observation.GetDisk = c.measureDisk
+	observation.GetDisk, observation.StoredBytes = c.measureDisk, c.shardSizes
 	for _, assigned := range c.clusterMap.Groups {
 		var replicas []*wire.ReplicaStatus
 		for _, nodeID := range assigned.NodeIds {
@@ -93,4 +95,15 @@ func TestNodeThatIsDownDelaysNoBalancingOnLargeDisks(t *testing.T) {
 	addNode(c.clusterMap, "0")
 	c.completeMoves(t)
 	require.GreaterOrEqual(t, countGroupsOn(c.clusterMap, 5), 8)
+}
+
+func TestLargeShardsOverfillNoTarget(t *testing.T) {
+	for largeID := 1; largeID < 32; largeID++ {
+		c := newDiskCluster(48)
+		c.shardSizes[largeID], c.shardSizes[largeID+1] = 11*testShardSize, 11*testShardSize
+		c.health[1] = Dead
+		c.completeMoves(t)
+		addNode(c.clusterMap, "0")
+		c.completeMoves(t)
+	}
 }

@@ -13,7 +13,6 @@ type layout struct {
 	nodes       []*node // Indexed by node ID - 1.
 	groups      []*group
 	usableCount int   // The active nodes, after LimitNodeCount.
-	shardSize   int64 // The result of estimateShardSize.
 	repairBytes int64 // The size of the shards that lack a replica on a live, active node.
 	// toleratedConflicts lets two replicas share a zone or a host if there are too few to separate those of a shard.
 	toleratedConflicts conflicts
@@ -34,6 +33,7 @@ type node struct {
 	// Of shards only: the metadata group has little data, and must not displace a shard.
 	replicaCount, leaderCount int
 	incomingCount             int             // The part of replicaCount that disk does not include yet.
+	incomingBytes             int64           // The size of those replicas.
 	writableShardCount        int             // The part of replicaCount whose shards have no member below its disk reserve.
 	ownRepairBytes            int64           // The part of layout.repairBytes whose shards have this node as a member.
 	disk                      *wire.DiskSpace // nil unless the node is live and its disk has a limit.
@@ -43,6 +43,7 @@ type group struct {
 	id             keyspace.GroupID
 	members        []*node  // The first is the preferred leader.
 	storingNodeIDs []uint32 // The result of listStoringNodes.
+	size           int64    // The bytes that a new replica needs. It is 0 for the metadata group, and if no size is known.
 }
 
 func newLayout(clusterMap *wire.ClusterMap, observation Observation) *layout {
@@ -91,7 +92,7 @@ func newLayout(clusterMap *wire.ClusterMap, observation Observation) *layout {
 		}
 		l.groups = append(l.groups, g)
 	}
-	l.shardSize = l.estimateShardSize()
+	l.setShardSizes(observation.StoredBytes)
 	l.countRepairBytes()
 	return l
 }
@@ -185,6 +186,7 @@ func (g *group) addCounts(delta int) {
 		member.zone.replicaCount += delta
 		if !slices.Contains(g.storingNodeIDs, member.id) {
 			member.incomingCount += delta
+			member.incomingBytes += int64(delta) * g.size
 		}
 	}
 }

@@ -29,6 +29,8 @@ type Observation struct {
 	Leaders []*wire.ReplicaStatus
 	// Replicas may be nil. It holds the replicas of each group, from the same reports as GetDisk.
 	Replicas [][]*wire.ReplicaStatus
+	// StoredBytes may be nil. It holds the size of each group's largest replica, or 0 if no node reports one.
+	StoredBytes []int64
 }
 
 // IsSettled reports whether the Raft configuration of leader, which may be nil, is nodeIDs.

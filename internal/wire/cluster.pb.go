@@ -2188,7 +2188,9 @@ type ReplicaReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// Absent for the metadata group and for a replica that has no state yet.
-	Shard         *ShardReport `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *ShardReport `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The size of the replica's tables, or 0 if it is unknown.
+	StoredBytes   int64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2235,6 +2237,13 @@ func (x *ReplicaReport) GetShard() *ShardReport {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
 }
 
 // ShardReport is shard.Report, which documents the fields.
@@ -3588,7 +3597,9 @@ type GroupStatus struct {
 	// The group has a serving leader, and its voters are node_ids, all live and confirmed.
 	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The leader's lock count and counters. Absent for the metadata group and without a leader.
-	Report        *ShardReport `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
+	Report *ShardReport `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
+	// The largest stored_bytes of replicas.
+	StoredBytes   int64 `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3677,6 +3688,13 @@ func (x *GroupStatus) GetReport() *ShardReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
 }
 
 type Problem struct {
@@ -4253,10 +4271,11 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"generation\x12\x1b\n" +
 	"\tis_frozen\x183 \x01(\bR\bisFrozen\x12\x1d\n" +
 	"\n" +
-	"is_retired\x184 \x01(\bR\tisRetired\"u\n" +
+	"is_retired\x184 \x01(\bR\tisRetired\"\x98\x01\n" +
 	"\rReplicaReport\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.primakv.wire.ReplicaStatusR\x06status\x12/\n" +
-	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\"\xf5\x05\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.primakv.wire.ShardReportR\x05shard\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"\xf5\x05\n" +
 	"\vShardReport\x12!\n" +
 	"\frecord_floor\x18\x01 \x01(\x04R\vrecordFloor\x12\x1d\n" +
 	"\n" +
@@ -4372,7 +4391,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x0eholds_metadata\x18\b \x01(\bR\rholdsMetadata\x120\n" +
 	"\x06health\x18\x0f \x01(\v2\x18.primakv.wire.NodeHealthR\x06health\x12+\n" +
 	"\x04disk\x18_ \x01(\v2\x17.primakv.wire.DiskSpaceR\x04disk\x123\n" +
-	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"\xa1\x02\n" +
+	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"\xc4\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12%\n" +
@@ -4381,7 +4400,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x127\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1b.primakv.wire.ReplicaStatusR\breplicas\x12\x14\n" +
 	"\x05ready\x18\a \x01(\bR\x05ready\x121\n" +
-	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\"C\n" +
+	"\x06report\x18\b \x01(\v2\x19.primakv.wire.ShardReportR\x06report\x12!\n" +
+	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\"\xb8\x03\n" +
