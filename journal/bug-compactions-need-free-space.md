@@ -19,6 +19,10 @@
 
 **Open.** A table that is already wide stays so, because Pebble cannot compact a part of one. `IngestAndExcise` could rewrite one range at a time. That was not attempted: it must exclude the range's writes and open views, and a mistake loses data.
 
+**Failed attempt.** `Excise` of a range that can hold no key splits a wide table into virtual ones without a rewrite. With one split after each table of the last level, the scenario of the open test freed its space.
+But Pebble v2.1.7 takes a failed seek in `determineLeftTableBounds` for an empty half. With one flipped bit in the block at the split, `Excise` returned no error and dropped the table:
+0 of 1,000 keys remained, and the reopened engine reported no damage. Verifying the table first cannot exclude a transient read error. The engine's own excisions cover whole tables, and so read none.
+
 ## A compaction that did not fit starved the others
 
 **Cause.** Pebble v2.1.7 prefers any compaction by score to a manual one (`pickAnyCompaction`), and avoids the inputs of a failed one only below level 0 (`RecordError`).
