@@ -11,6 +11,9 @@ A removed replica proves nothing, and neither does an unfinished rebuild, which 
 
 **Cost.** The other shards of such a node need `--accept-data-loss`, even if nothing was written to them.
 
-**Not changed.** `status` has no logs to compare, so its conditional advice can still name the node. The command then refuses. A restart marker counts only for the groups in which it is ahead.
+**`status`** still advised that confirmation at first. A replica without a leader now reports its fence and its members, so `status` applies the same comparison. It omits the node from `--confirm-current`,
+and prints the command that accepts the loss. Nodes of the previous release report no fence.
+
+**Not changed.** A restart marker counts only for the groups in which it is ahead.
 
 **Test.** `TestFenceOfAnotherShardRefutesTheConfirmationOfANode` failed before.

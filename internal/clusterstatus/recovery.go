@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,7 +52,7 @@ func isFrozenByRecovery(report *wire.NodeReport) bool {
 }
 
 // adviseConfirmation extends the advice to run command with the nodes whose disks it may be unable to verify: those with an
-// untrusted copy of a shard that has no leader to confirm it.
+// untrusted copy of a shard that has no leader to confirm it. It omits the nodes that a fence proves to be old copies.
 func (d diagnoser) adviseConfirmation(command string) string {
 	var nodeIDs []uint32
 	for _, shard := range d.status.Shards {
@@ -61,11 +62,41 @@ func (d diagnoser) adviseConfirmation(command string) string {
 			}
 		}
 	}
-	if len(nodeIDs) == 0 {
-		return ""
+	var advice string
+	rolledBackIDs := listRolledBackNodes(d.status)
+	if nodeIDs = slices.DeleteFunc(nodeIDs, func(nodeID uint32) bool { return slices.Contains(rolledBackIDs, nodeID) }); len(nodeIDs) > 0 {
+		names := d.nameNodes(slices.Compact(slices.Sorted(slices.Values(nodeIDs))))
+		command += " --confirm-current " + strings.ReplaceAll(names, " ", "")
+		advice = fmt.Sprintf("; if it cannot verify %s, and %s, run `%s`", names, ConfirmationCondition, command)
 	}
-	names := d.nameNodes(slices.Compact(slices.Sorted(slices.Values(nodeIDs))))
-	return fmt.Sprintf("; if it cannot verify %s, and %s, run `%s --confirm-current %s`", names, ConfirmationCondition, command, strings.ReplaceAll(names, " ", ""))
+	if len(rolledBackIDs) > 0 {
+		advice += fmt.Sprintf("; the logs on %s are provably old, so if it still refuses and no current disk can return, run `%s --accept-data-loss`", d.nameNodes(rolledBackIDs), command)
+	}
+	return advice
+}
+
+// listRolledBackNodes returns, in ascending order, the nodes whose confirmation `primakv recover` ignores: those of the members
+// whose logs end before the fence of their group's latest replica.
+func listRolledBackNodes(status *wire.ClusterStatus) (nodeIDs []uint32) {
+	for _, group := range ListGroups(status) {
+		latest := findLatestReplica(group)
+		replicated := &wire.LogPosition{Term: latest.GetReplicatedTerm(), Index: latest.GetReplicatedIndex()}
+		for _, replica := range group.Replicas {
+			last := &wire.LogPosition{Term: replica.LastTerm, Index: replica.LastIndex}
+			// The report of a replica that is trusted may merely be older than that of latest.
+			if replica.Recovering && replica.LastIndex > 0 && slices.Contains(latest.GetMemberReplicaIds(), replica.ReplicaId) && EndsBeforeFence(last, replicated) {
+				nodeIDs = append(nodeIDs, keyspace.GetNodeID(replica.ReplicaId))
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(nodeIDs)))
+}
+
+// EndsBeforeFence reports whether a log that ends at last lacks the entry at replicated, which every member has acknowledged.
+func EndsBeforeFence(last, replicated *wire.LogPosition) bool {
+	// A forced election of data format 3 stored the start of its term for all members, without their acknowledgements.
+	isForced := replicated.GetIndex() == 0 && keyspace.GetGeneration(replicated.GetTerm()) > keyspace.GetGeneration(last.GetTerm())
+	return !isForced && cmp.Or(cmp.Compare(last.GetTerm(), replicated.GetTerm()), cmp.Compare(last.GetIndex(), replicated.GetIndex())) < 0
 }
 
 // SetLosses adds to status what only the metadata leader knows: the data losses that no operator has acknowledged.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -113,11 +114,7 @@ func isStale(replica Replica, replicas []Replica) bool {
 
 // isBehindFence reports whether the log of replica ends before the Replicated position of one of replicas.
 func isBehindFence(replica Replica, replicas []Replica) bool {
-	return slices.ContainsFunc(replicas, func(other Replica) bool {
-		// A forced election of data format 3 stored the start of its term for all members, without their acknowledgements.
-		isForced := other.Replicated.GetIndex() == 0 && keyspace.GetGeneration(other.Replicated.GetTerm()) > keyspace.GetGeneration(replica.Last.Term)
-		return !isForced && comparePositions(replica.Last, other.Replicated) < 0
-	})
+	return slices.ContainsFunc(replicas, func(other Replica) bool { return clusterstatus.EndsBeforeFence(replica.Last, other.Replicated) })
 }
 
 func comparePositions(a, b *wire.LogPosition) int {

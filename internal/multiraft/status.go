@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -18,6 +19,10 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners), DemotedNodeIds: keyspace.ListNodeIDs(listFullyDemoted(r.applied)),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
 		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging,
+	}
+	if r.leaderID == 0 {
+		replicated := r.recovery.GetReplicatedPosition()
+		status.ReplicatedTerm, status.ReplicatedIndex, status.MemberReplicaIds = replicated.Term, replicated.Index, slices.Concat(voters, learners)
 	}
 	if r.leadership != nil {
 		r.describePeerLag(status)

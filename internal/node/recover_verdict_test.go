@@ -214,6 +214,19 @@ func TestFenceOfAnotherShardRefutesTheConfirmationOfANode(t *testing.T) {
 	require.NoError(t, c.startNode(stale, staleCopy))
 	c.restartNode(lagging)
 
+	c.scheduler.Advance(5 * time.Second)
+	var reports []*wire.NodeReport
+	for number := 1; number <= 4; number++ {
+		if number != dead {
+			reports = append(reports, c.getNode(number).GetStatus().Report)
+		}
+	}
+	action := clusterstatus.Assemble(c.getNode(lagging).ClusterMap(), reports).Problems[0].Action
+	command := "`primakv recover --lost " + getAddress(dead) + " --confirm-current " + getAddress(lagging)
+	assert.Contains(t, action, command+"`")
+	assert.Contains(t, action, "the logs on "+getAddress(stale)+" are provably old")
+	assert.Contains(t, action, command+" --accept-data-loss`")
+
 	var refusal *generation.DataLossError
 	require.ErrorAs(t, c.tryRecoverUnconfirmed(dead), &refusal)
 	assert.NotContains(t, refusal.UnconfirmedNodes, getAddress(stale))

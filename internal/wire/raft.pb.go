@@ -1877,8 +1877,12 @@ type ReplicaStatus struct {
 	StalledNodeIds []uint32 `protobuf:"varint,17,rep,packed,name=stalled_node_ids,json=stalledNodeIds,proto3" json:"stalled_node_ids,omitempty"`
 	// Set by a leader: the same for the voters.
 	StalledVoterNodeIds []uint32 `protobuf:"varint,18,rep,packed,name=stalled_voter_node_ids,json=stalledVoterNodeIds,proto3" json:"stalled_voter_node_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set by a replica without a leader: ReplicaLog.replicated, and the replica IDs in the applied configuration.
+	ReplicatedTerm   uint64   `protobuf:"varint,70,opt,name=replicated_term,json=replicatedTerm,proto3" json:"replicated_term,omitempty"`
+	ReplicatedIndex  uint64   `protobuf:"varint,71,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	MemberReplicaIds []uint64 `protobuf:"varint,72,rep,packed,name=member_replica_ids,json=memberReplicaIds,proto3" json:"member_replica_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2058,6 +2062,27 @@ func (x *ReplicaStatus) GetStalledVoterNodeIds() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetReplicatedTerm() uint64 {
+	if x != nil {
+		return x.ReplicatedTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetReplicatedIndex() uint64 {
+	if x != nil {
+		return x.ReplicatedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetMemberReplicaIds() []uint64 {
+	if x != nil {
+		return x.MemberReplicaIds
+	}
+	return nil
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
@@ -2221,7 +2246,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x12\x1b\n" +
 	"\tis_author\x18\f \x01(\bR\bisAuthorJ\x04\b\n" +
-	"\x10\v\"\xf1\x05\n" +
+	"\x10\v\"\xf3\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2250,7 +2275,10 @@ const file_wire_raft_proto_rawDesc = "" +
 	"is_lagging\x18\x0f \x01(\bR\tisLagging\x12(\n" +
 	"\x10lagging_node_ids\x18\x10 \x03(\rR\x0elaggingNodeIds\x12(\n" +
 	"\x10stalled_node_ids\x18\x11 \x03(\rR\x0estalledNodeIds\x123\n" +
-	"\x16stalled_voter_node_ids\x18\x12 \x03(\rR\x13stalledVoterNodeIdsJ\x04\b3\x104*?\n" +
+	"\x16stalled_voter_node_ids\x18\x12 \x03(\rR\x13stalledVoterNodeIds\x12'\n" +
+	"\x0freplicated_term\x18F \x01(\x04R\x0ereplicatedTerm\x12)\n" +
+	"\x10replicated_index\x18G \x01(\x04R\x0freplicatedIndex\x12,\n" +
+	"\x12member_replica_ids\x18H \x03(\x04R\x10memberReplicaIdsJ\x04\b3\x104*?\n" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +
