@@ -91,3 +91,23 @@ func TestEarlyScanFromBeforeTheTermIsDeclined(t *testing.T) {
 	h.scanAsOwner(2).requireEntry(t, entryKey)
 	h.scanAsOwner(3).requirePage(t, 0, false)
 }
+
+func TestRepeatedScanOfAnOwnerKeepsItsConfirmation(t *testing.T) {
+	for name, confirmedIndex := range map[string]int{"first page": 0, "second page": 1} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.storeEntry(entryKey, 2)
+			var ids []uint64
+			for range 3 {
+				ids = append(ids, h.scanAsOwner(1).response.GetScan().GetReservationId())
+				h.loop.Advance(reservationTimeout / 20)
+			}
+			h.confirmReservation(1, ids[confirmedIndex])
+			h.scanAsOwner(1).requireEntry(t, entryKey)
+
+			scan := h.scanAsOwner(2)
+			scan.requirePage(t, 0, false)
+			require.False(t, scan.response.GetScan().HasUnconfirmedReservation)
+		})
+	}
+}

@@ -19,7 +19,7 @@ const (
 type reservation struct {
 	key       string
 	owner     uint64
-	expiresAt time.Duration // Also wire.ScanResponse.ReservationId: a copy that follows a confirmed scan has a later one.
+	expiresAt time.Duration // Also the wire.ScanResponse.ReservationId of the scan that made it.
 	// isConfirmed means that the owner has received the entry. Otherwise the scan may be a late copy, and its owner may have ended.
 	isConfirmed bool
 }
@@ -97,6 +97,9 @@ func (l *leader) reserveEntries(entries []*wire.KeyValue, scan scanQuery) (id ui
 	}
 	expiresAt := l.config.Loop.Now() + reservationTimeout
 	for _, entry := range entries[:min(len(entries), maxReservationCount-len(table.byExpiry))] {
+		if current, isReserved := table.byKey[string(entry.Key)]; isReserved && current.owner == scan.owner {
+			continue // It keeps its confirmation.
+		}
 		reserved := reservation{key: string(entry.Key), owner: scan.owner, expiresAt: expiresAt}
 		table.byKey[reserved.key], table.byExpiry = reserved, append(table.byExpiry, reserved)
 		l.scheduleSweep()
@@ -104,10 +107,12 @@ func (l *leader) reserveEntries(entries []*wire.KeyValue, scan scanQuery) (id ui
 	return uint64(expiresAt)
 }
 
+// handleConfirmReservations accepts the ID of any page that has returned a reservation since it was made. A late copy
+// that follows the owner's release makes a new reservation, which is later than all pages that the owner has received.
 func (l *leader) handleConfirmReservations(r request, confirmation *wire.ConfirmReservationsRequest) {
 	for _, key := range confirmation.Keys {
 		current, isReserved := l.reservations.byKey[string(key)]
-		if isReserved && current.owner == confirmation.Owner && uint64(current.expiresAt) == confirmation.ReservationId {
+		if isReserved && current.owner == confirmation.Owner && uint64(current.expiresAt) <= confirmation.ReservationId {
 			current.isConfirmed = true
 			l.reservations.byKey[current.key] = current
 		}
