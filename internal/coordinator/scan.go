@@ -38,6 +38,8 @@ type scannedRange struct {
 	isQueued  bool   // See wire.ScanResponse.
 	lastKey   []byte // The last returned key, or nil if the scan reached the end of whole.
 	keyCount  int    // Of the returned keys.
+	// reportsLocks is set by Scan.ReportLocks.
+	reportsLocks bool
 }
 
 func (r *scannedRange) getConsumed() KeyRange {
@@ -223,7 +225,7 @@ func (s *Scan) recordConsumed(lastKey []byte) {
 		return
 	}
 	if s.consumed == nil {
-		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse, isQueued: s.stored.isQueued}
+		s.consumed = &scannedRange{whole: s.keyRange, isReverse: s.options.Reverse, isQueued: s.stored.isQueued, reportsLocks: s.stored.reportsLocks}
 		s.txn.ranges = append(s.txn.ranges, s.consumed)
 	}
 	if s.consumed.lastKey = lastKey; lastKey != nil {

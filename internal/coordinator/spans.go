@@ -116,7 +116,7 @@ func (t *Txn) chooseRanges(conflictKey []byte, hasLostKey bool) (ranges []KeyRan
 			held = append(held, KeyRange{span.Range.Start, span.Range.End})
 		}
 	}
-	scannedRanges := t.listScannedRanges()
+	scannedRanges := t.listScannedRanges(conflictKey, held)
 	needsAll := hasLostKey && !slices.ContainsFunc(scannedRanges, func(scanned KeyRange) bool {
 		return scanned.contains(aliasString(conflictKey)) && !slices.ContainsFunc(held, scanned.touches)
 	})
@@ -151,11 +151,15 @@ func coverRanges(ranges []KeyRange) KeyRange {
 	return cover
 }
 
-// listScannedRanges returns the ranges that t has scanned. They are ascending and not adjacent.
-func (t *Txn) listScannedRanges() (merged []KeyRange) {
-	ranges := make([]KeyRange, len(t.ranges))
-	for index, scanned := range t.ranges {
-		ranges[index] = scanned.getConsumed()
+// listScannedRanges returns the ranges that t has scanned. They are ascending and not adjacent. A scan that reports locks has waited
+// for no writer, so it explains no conflict elsewhere: its range counts only if it contains conflictKey or touches one of held.
+func (t *Txn) listScannedRanges(conflictKey []byte, held []KeyRange) (merged []KeyRange) {
+	var ranges []KeyRange
+	for _, scanned := range t.ranges {
+		consumed := scanned.getConsumed()
+		if !scanned.reportsLocks || consumed.contains(aliasString(conflictKey)) || slices.ContainsFunc(held, consumed.touches) {
+			ranges = append(ranges, consumed)
+		}
 	}
 	slices.SortFunc(ranges, func(a, b KeyRange) int { return bytes.Compare(a.Start, b.Start) })
 	for _, next := range ranges {

@@ -69,3 +69,25 @@ func describeSpans(spans []*wire.Span) string {
 	}
 	return strings.Join(lines, "\n")
 }
+
+func TestScanThatReportsLocksGetsARangeOnlyAfterAConflictInIt(t *testing.T) {
+	var retry RetryState
+	failAttempt := func(conflictKey string) string {
+		txn := &Txn{coordinator: &Coordinator{shardCount: 1}, options: Options{Retry: retry}, queue: txnQueueState{priority: retry.Priority}}
+		txn.startTS.Store(1)
+		scan, err := txn.NewScan(KeyRange{[]byte("a"), []byte("c")}, ScanOptions{})
+		require.NoError(t, err)
+		scan.ReportLocks()
+		scan.recordConsumed(nil)
+		require.NoError(t, txn.Put([]byte("counter"), nil))
+		txn.failure = &conflictError{key: []byte(conflictKey)}
+		require.Equal(t, conflictKey == "b", len(txn.listInferredRanges([]byte(conflictKey))) > 0)
+		retry = txn.GetNextRetryState()
+		return describeSpans(retry.Spans)
+	}
+	const rangeSpan = `read ["a", "c")`
+	failAttempt("counter")
+	require.NotContains(t, failAttempt("counter"), rangeSpan)
+	require.Contains(t, failAttempt("b"), rangeSpan)
+	require.Contains(t, failAttempt("counter"), rangeSpan)
+}

@@ -48,7 +48,7 @@ func (t *Txn) listReportedKeys(conflictKey []byte) (keys [][]byte) {
 			keys = append(keys, span.Key)
 		}
 	}
-	for _, scanned := range t.listScannedRanges() {
+	for _, scanned := range t.listScannedRanges(conflictKey, nil) {
 		start := keyspace.GetLowestKey(scanned.Start)
 		if scanned.contains(aliasString(conflictKey)) && len(start) <= keyspace.MaxKeySize && !slices.ContainsFunc(keys, matchKey(start)) {
 			keys = append(keys, bytes.Clone(start))
@@ -94,7 +94,7 @@ func (t *Txn) reportConflict(err error) {
 
 // listInferredRanges returns the ranges that an inferred entry holds after a conflict on conflictKey.
 func (t *Txn) listInferredRanges(conflictKey []byte) []KeyRange {
-	ranges := t.listScannedRanges()
+	ranges := t.listScannedRanges(conflictKey, nil)
 	hasConflict := func(scanned KeyRange) bool { return scanned.contains(aliasString(conflictKey)) }
 	if len(ranges) > maxRangeSpanCount && !slices.ContainsFunc(ranges, hasConflict) {
 		return nil // Their cover would stop keys that t has not read. A conflict in one of them extends the entry.

@@ -1,0 +1,11 @@
+# `GetCounts` in an `Update` made the reruns of all tenants wait for one range
+
+**Found by** an independent tester (a model) of [the search for first-version counters](bug-counts-omit-a-first-version-partition.md), which had caused it. No release had it.
+
+**How it showed.** 192 producers of 64 tenants checked a quota before each enqueue, at a round trip of 20 ms. About 3% of the calls failed with `ErrOverloaded`.
+
+**Cause.** A rerun that conflicts on a key that it holds queues for all its scanned ranges, because one of its scans may have waited for a writer. `GetCounts` scans the same range for all tenants.
+
+**Fix.** That scan reports locks instead of waiting for them, so its range is queued only after a conflict in it. The same holds for loops without `WithRetryOf`.
+
+**Test.** `TestScanThatReportsLocksGetsARangeOnlyAfterAConflictInIt` failed before.
