@@ -47,7 +47,7 @@ type callGate struct {
 // shardPing is shared by the calls for one shard.
 type shardPing struct {
 	startedAt time.Time
-	deadline  time.Time // Until which calls wait for the answer.
+	timedOut  chan struct{} // Closed once calls no longer wait for the answer.
 	done      chan struct{}
 	// These may be read once done is closed.
 	endedAt    time.Time
@@ -67,6 +67,7 @@ func newCallGate(b *budgets) *callGate {
 type checkedCluster interface {
 	lockFinder
 	ShardCount() int
+	PingShard(ctx context.Context, shard keyspace.GroupID) error
 	ConfirmShard(ctx context.Context, shard keyspace.GroupID) error
 }
 
@@ -247,7 +248,7 @@ func (g *callGate) waitForPings(cluster checkedCluster, shards []keyspace.GroupI
 	for shard, ping := range pings {
 		select {
 		case <-ping.done:
-		case <-time.After(time.Until(ping.deadline)):
+		case <-ping.timedOut:
 		}
 		if !ping.isDone() || !ping.isAnswered {
 			name := fmt.Sprint("shard ", shard)
@@ -271,7 +272,7 @@ func (p *gatePermit) checkLocks(ctx context.Context) error {
 func (g *callGate) getOrStartPing(cluster checkedCluster, shard keyspace.GroupID, isRecent func(*shardPing) bool) *shardPing {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	ping := &shardPing{startedAt: time.Now(), deadline: time.Now().Add(availabilityTimeout), done: make(chan struct{})}
+	timeout := availabilityTimeout
 	switch previous := g.pings[shard]; {
 	case previous == nil:
 	case !previous.isDone():
@@ -279,10 +280,19 @@ func (g *callGate) getOrStartPing(cluster checkedCluster, shard keyspace.GroupID
 	case previous.isAnswered && isRecent(previous):
 		return previous
 	case !previous.isAnswered && time.Since(previous.endedAt) < availabilityTimeout:
-		ping.deadline = time.Now().Add(repeatedPingTimeout)
+		timeout = repeatedPingTimeout
 	}
+	ping := &shardPing{startedAt: time.Now(), timedOut: make(chan struct{}), done: make(chan struct{})}
 	g.pings[shard] = ping
-	go func() { // It ends with the ping's own timeout, or with the client.
+	// A confirmation takes two round trips, and each gets the timeout. A plain ping shows the end of the first.
+	// Both goroutines end with their request's own timeout, or with the client.
+	timer := time.AfterFunc(timeout, func() { close(ping.timedOut) })
+	go func() {
+		if cluster.PingShard(context.Background(), shard) == nil && timer.Stop() {
+			timer.Reset(timeout)
+		}
+	}()
+	go func() {
 		defer close(ping.done)
 		ping.isAnswered = cluster.ConfirmShard(context.Background(), shard) == nil
 		ping.endedAt = time.Now()

@@ -111,3 +111,29 @@ func TestCheckedReadIsRepeatedAfterAnElection(t *testing.T) {
 		require.Equal(t, 2, attemptCount)
 	})
 }
+
+// distantCluster has the same round trip between the gateway and each leader, and between a leader and its followers.
+type distantCluster struct {
+	unlockedCluster
+	roundTrip time.Duration
+}
+
+func (c *distantCluster) PingShard(context.Context, keyspace.GroupID) error {
+	time.Sleep(c.roundTrip)
+	return nil
+}
+
+func (c *distantCluster) ConfirmShard(context.Context, keyspace.GroupID) error {
+	time.Sleep(2 * c.roundTrip)
+	return nil
+}
+
+func TestLargeCommitIsAdmittedAtALongRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(coordinator.RequestTimeout)
+		b, cluster := newBudgets(256<<20), &distantCluster{roundTrip: availabilityTimeout * 9 / 10}
+		permit := newCallGate(b).newPermit(cluster, 1, func(needs *callNeeds) { needs.addWrite([]byte("key")) })
+		defer permit.release()
+		require.NoError(t, permit.admitRequest(t.Context(), b.workSize/2))
+	})
+}
