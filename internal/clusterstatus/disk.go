@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/wire"
@@ -27,6 +28,17 @@ func listDiskProblems(nodes []*wire.NodeStatus) (problems []*wire.Problem) {
 		})
 	}
 	return problems
+}
+
+// listStalledVotersWithoutSpace returns the nodes to which the leader of group sends no snapshot, for its size. Only a stall shows that a
+// replica waits for one: the log needs less space, and a transfer in progress has already taken a part of its own.
+func (d diagnoser) listStalledVotersWithoutSpace(group *wire.GroupStatus) (nodeIDs []uint32) {
+	for _, node := range d.status.Nodes {
+		if slices.Contains(GetLeader(group).GetStalledVoterNodeIds(), node.Id) && !diskspace.HasRoomFor(node.Disk, group.StoredBytes) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	return nodeIDs
 }
 
 // FormatFreeSpace returns the cell of node in a table.

@@ -240,7 +240,13 @@ func (d diagnoser) diagnoseReplicas(group *wire.GroupStatus) diagnosis {
 	isCovered := func(nodeID uint32) bool { return !d.isLive[nodeID] || findReplica(group, nodeID).GetDamage() != "" }
 	const action = "wait; if it does not end, read the logs of the group's nodes"
 	stalledIDs := slices.DeleteFunc(slices.Clone(GetLeader(group).GetStalledNodeIds()), isCovered)
+	fullIDs := slices.DeleteFunc(d.listStalledVotersWithoutSpace(group), isCovered)
 	switch nodeIDs := slices.DeleteFunc(listUnconfirmedNodes(group), isCovered); {
+	case len(fullIDs) > 0:
+		return diagnosis{
+			fmt.Sprintf("the replicas on %s make no progress, and lack the disk space for a snapshot beside their old data", d.nameNodes(fullIDs)),
+			"give those nodes more disk space, or replace them: add a node, and run `primakv node remove`",
+		}
 	case len(stalledIDs) > 0:
 		return diagnosis{fmt.Sprintf("the copy to %s makes no progress", d.nameNodes(stalledIDs)), stalledCopyAction}
 	case len(nodeIDs) > 0:

@@ -124,7 +124,7 @@ func (r *replica) tryClaimDiskSpace() bool {
 func (r *replica) hasRoomForSnapshot(p *peer, size int64) bool {
 	nodeID := keyspace.GetNodeID(p.id)
 	space := r.worker.host.getDiskSpace(nodeID)
-	if diskspace.HasRoomFor(space, size) {
+	if p.lagTracker.lacksSnapshotSpace = !diskspace.HasRoomFor(space, size); !p.lagTracker.lacksSnapshotSpace {
 		return true
 	}
 	if now := r.worker.loop.Now(); now >= r.disks.nextWarningAt {

@@ -120,3 +120,26 @@ func TestOnlyOneSnapshotAtATimeUsesACriticalDisk(t *testing.T) {
 	}
 	c.waitUntilConverged()
 }
+
+// The status explains only a stall, and the leader measures the snapshot again at each heartbeat.
+func TestSnapshotThatDoesNotFitIsAStall(t *testing.T) {
+	c := startLaggingCluster(t, 1)
+	c.getNode(3).diskSpace = &wire.DiskSpace{FreeBytes: exhaustedFreeBytes, ReserveBytes: testReserveBytes}
+	c.start(3)
+	leader := c.getReplica(1, 0)
+	isStalled := func() bool { return slices.Equal(leader.getStatus().StalledVoterNodeIds, []uint32{3}) }
+	c.waitUntil(2*stallTimeout, isStalled)
+
+	sender := c.getNode(1)
+	sender.isWorkHung = true // The next measurement lasts for several ticks.
+	c.waitUntil(time.Second, func() bool { return leader.leadership.getPeer(3).snapshot != nil })
+	c.Advance(time.Second)
+	require.True(t, isStalled())
+
+	sender.isWorkHung, c.getNode(3).diskSpace = false, nil
+	for _, resume := range sender.hungWork {
+		resume()
+	}
+	c.waitUntilConverged()
+	require.False(t, isStalled())
+}

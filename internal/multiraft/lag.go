@@ -25,14 +25,17 @@ type lagTracker struct {
 	// ticksSinceProgress counts from the last event that needed the peer's disk, or that was not the peer's to delay.
 	ticksSinceProgress  int
 	hasSnapshotTimedOut bool // A transfer has exceeded snapshotAckTimeout since the last recordProgress.
+	lacksSnapshotSpace  bool // The last snapshot since then did not fit the peer's disk.
 }
 
-func (t *lagTracker) recordProgress() { t.ticksSinceProgress, t.hasSnapshotTimedOut = 0, false }
+func (t *lagTracker) recordProgress() {
+	t.ticksSinceProgress, t.hasSnapshotTimedOut, t.lacksSnapshotSpace = 0, false, false
+}
 
 // recordSnapshotWait records that a snapshot for p waits for this node or for a slot. That is no stall unless the disk of p
-// is hung, which only its node can tell if the transfers of other groups hold the slots.
+// is too full, or is hung, which only its node can tell if the transfers of other groups hold the slots.
 func (r *replica) recordSnapshotWait(p *peer) {
-	if !p.lagTracker.hasSnapshotTimedOut && r.getCondition(p.id) != wire.HealthCondition_HEALTH_BLOCKED {
+	if !p.lagTracker.hasSnapshotTimedOut && !p.lagTracker.lacksSnapshotSpace && r.getCondition(p.id) != wire.HealthCondition_HEALTH_BLOCKED {
 		p.lagTracker.ticksSinceProgress = 0
 	}
 }
