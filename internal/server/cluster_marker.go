@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,6 +37,7 @@ func (s *Server) getClusterMarkerPath() (string, error) {
 
 // readClusterMarker returns node.Config.PreviousClusterID.
 func (s *Server) readClusterMarker() string {
+	defer s.startMarkerWaitWarning().Stop()
 	var content []byte
 	path, err := s.getClusterMarkerPath()
 	if path != "" {
@@ -47,15 +49,41 @@ func (s *Server) readClusterMarker() string {
 	return string(content)
 }
 
-// writeClusterMarker implements node.Config.RecordClusterID.
-func (s *Server) writeClusterMarker(clusterID string) {
+// recordClusterID implements node.Config.RecordClusterID. It repeats a failed write until the node stops.
+func (s *Server) recordClusterID(clusterID string) {
+	defer s.startMarkerWaitWarning().Stop()
+	err := s.writeClusterMarker(clusterID)
+	if err == nil {
+		return
+	}
+	s.config.Logger.Warn(clusterMarkerWarning, "error", err)
+	go func() {
+		for {
+			select {
+			case <-s.done:
+				_ = s.closeClusterMarker() // It is open for reading only.
+				return
+			case <-time.After(persistentMarkerInterval):
+			}
+			if s.clusterMarker.Load() == nil {
+				_ = s.writeClusterMarker(clusterID) // The first failure is logged.
+			}
+		}
+	}()
+}
+
+func (s *Server) writeClusterMarker(clusterID string) error {
 	path, err := s.getClusterMarkerPath()
-	if path != "" {
-		err = s.replaceClusterMarker(path, clusterID)
+	if path == "" {
+		return err
 	}
-	if err != nil {
-		s.config.Logger.Warn(clusterMarkerWarning, "error", err)
+	// The ID of an earlier cluster would keep the node out of its own after a wipe. A deletion needs no free space.
+	if content, err := os.ReadFile(path); err == nil && string(content) != clusterID {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
 	}
+	return s.replaceClusterMarker(path, clusterID)
 }
 
 // replaceClusterMarker keeps the file locked until the node stops, because systemd-tmpfiles deletes old files unless they are.

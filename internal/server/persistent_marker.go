@@ -26,6 +26,7 @@ const (
 	checksumSize                  = 4
 	persistentMarkerSize          = 8 + checksumSize // That of a cluster's only node.
 	persistentMarkerInterval      = time.Second
+	markerWaitWarningDelay        = 3 * time.Second
 )
 
 // persistentMarker is a locked file that outlasts a reboot. It is written in the background, so that no commit waits for a
@@ -59,6 +60,7 @@ func (s *Server) openPersistentMarker(clusterID string, nodeID uint32, suffix st
 	if s.config.RuntimeDirectory == "" || s.config.PersistentMarkerDirectory == "" {
 		return nil
 	}
+	defer s.startMarkerWaitWarning().Stop()
 	name, err := s.formatSharedMarkerName(persistentMarkerFormatVersion, clusterID, nodeID)
 	if err == nil {
 		marker, err = openPersistentMarkerFile(getMarkerDirectory(s.config.PersistentMarkerDirectory), name+"-"+suffix, size)
@@ -67,6 +69,14 @@ func (s *Server) openPersistentMarker(clusterID string, nodeID uint32, suffix st
 		s.logPersistentMarkerFailure(err)
 	}
 	return marker
+}
+
+// startMarkerWaitWarning logs the cause of a slow start unless the caller stops it. The start does not give up on a slow
+// marker, because that may be the only evidence of a stale data directory.
+func (s *Server) startMarkerWaitWarning() *time.Timer {
+	return time.AfterFunc(markerWaitWarningDelay, func() {
+		s.config.Logger.Warn("the start waits for the file system of the persistent markers", "directory", s.config.PersistentMarkerDirectory)
+	})
 }
 
 func (s *Server) logPersistentMarkerFailure(err error) {

@@ -147,7 +147,7 @@ func (s *Server) startNode() error {
 		Join:                s.config.Join,
 		ClusterID:           s.config.ClusterID,
 		PreviousClusterID:   s.readClusterMarker(),
-		RecordClusterID:     s.writeClusterMarker,
+		RecordClusterID:     s.recordClusterID,
 		LookupHost:          lookupHost,
 		Loops:               loops,
 		Log:                 s.store.log,
