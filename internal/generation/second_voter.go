@@ -68,7 +68,8 @@ func (p *Plan) addSecondVoters(survivors []Survivor, replicasByGroup [][]Replica
 		budgetsByNodeID[source.Id] -= size
 		budgetsByNodeID[recipient.Id] -= size
 		p.Groups[index].HasEmptyVoter = true
-		// Every ID in the source's log has a lower incarnation, and every later one a higher.
-		restart.Voters = append(restart.Voters, keyspace.MakeReplicaID(group.Source.GetLast().GetIndex()+1, recipient.Id))
+		// Every earlier ID of the recipient has a lower incarnation, and every later one a higher. A source without data starts its log at its own.
+		incarnation := max(group.Source.GetLast().GetIndex()+1, keyspace.GetIncarnation(restart.SourceReplicaId))
+		restart.Voters = append(restart.Voters, keyspace.MakeReplicaID(incarnation, recipient.Id))
 	}
 }

@@ -68,7 +68,7 @@ func (r *Run) planWithConfirmation(generation uint64, confirmedIDs []uint32) *Pl
 	for _, node := range r.listInitializedSurvivors() {
 		isConfirmed := slices.Contains(confirmedIDs, node.Id) && !slices.Contains(r.rolledBackNodeIDs, node.Id) && !r.hasRestartedSinceParent(node.Id)
 		survivor := describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, isConfirmed)
-		if r.parent == nil {
+		if survivor.KeepsMetadata = r.parent != nil; r.parent == nil {
 			survivor.CopyBudgetBytes = getCopyBudget(r.inspections[node.Id].Report)
 		}
 		survivors = append(survivors, survivor)
