@@ -39,5 +39,8 @@ In 126, some range was unreadable in the latest checkpoints, and the group staye
 That is unsafe, because garbage collection is not a change. In a trial with the exporter and importer, a key was written at 10, and the checkpoints had the safe points 5 and 20.
 `ChangedSince(key, 7)` was true in the original and false in the repaired checkpoint, so the replica would accept a logged prewrite that its peers had refused. It would not help with changed counters either.
 
+**Rejected, without a trial.** After a failure, the assembly could take an earlier checkpoint as its target, repair it from checkpoints that are no later, and then apply the log. That is safe, and should pass the test, whose damaged values never change.
+It would not repair changed counters, which are the case seen on real nodes. And only a leader whose own checkpoint is no later could install the result, so the leadership would have to follow the target.
+
 **Not built.** A replica could skip the commands that need its damage, as an only replica does, and export the rest of its state at the target. That needs a checkpoint that is never stored,
 a safe point that skipped locks still hold back, and unknown ranges for versions, outcomes and lock values. Each transaction with an unknown key also makes its other keys unknown, so it would not always suffice.

@@ -26,7 +26,12 @@ Saving the commit index of each idle replica would add syncs to healthy groups, 
 **Open.** Both cases are outages, with expected-failure tests.
 
 - A write of another key after the removal, in the same checkpoint, still makes the earlier writes count as changed: `TestRemovedReplicaSuppliesValueThatSharesACheckpointWithALaterWrite`.
-- If the leader's log starts after the last entry of the removed replica, and in a later term, that entry may have been overwritten: `TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation`.
+  Two more designs were rejected without being built. Exact indexes for the last 128 writes would copy each key on the apply path, and fail once more writes follow.
+  The leader could send the missing entries to the removed replica, but that has been down throughout, or it would have been deleted, so the log has usually released them.
+- The leader has released the last entries of a removed follower, and [their checksums](bug-removed-replica-commits-a-fork.md): `TestRemovedFollowerSuppliesValueOfItsLastEntryAfterLogTruncation`.
+
+**A removed leader** has the last committed entry of its term. From cluster version 5 on, a checkpoint therefore keeps the checksums of the last 16 entries of 8 terms (`term_ends.go`), about 600 bytes, which each chunk of a snapshot repeats.
+`TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation` was an expected failure before. It still fails at version 4, or after 8 more terms.
 
 **Tests.** `TestRemovedReplicaSuppliesValueThatWasCheckpointedAfterItsRemoval` and `TestCheckpointRecordsTheIndexOfTheLastWrite` fail without the first fix,
 and `TestRemovedReplicaSuppliesValueOfItsLastEntry` without the second.

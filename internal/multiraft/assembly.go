@@ -159,7 +159,7 @@ func (r *replica) sendRecordRequest() {
 	committed := a.committedBySourceID[a.sourceIDs[0]]
 	r.sendRecordMessage(&wire.RaftMessage{
 		Type: wire.RaftMessageType_RAFT_RECORD_REQUEST, To: a.sourceIDs[0], Commit: committed.Index, CommitTerm: committed.Term,
-		Checksums: r.store.listChecksumsOfTerm(committed.Term, committed.Index),
+		Checksums: r.store.describeCommittedEntry(committed),
 		RecordRequest: &wire.RecordRequest{
 			PageId: a.download.id, Start: a.cursor, Offset: uint64(len(a.download.data)), Index: a.target.AppliedIndex, Term: a.target.AppliedTerm,
 		},

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/heaplimit"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -101,6 +102,9 @@ func (r *replica) startCheckpoint() {
 	state := r.applied.CloneVT()
 	r.store.copyHardState(state)
 	state.Changes, state.Checksums = r.takeChanges(), r.store.listChecksums(state.AppliedIndex)
+	if w.topology.clusterVersion >= clusterversion.Version5 {
+		state.TermEnds = r.store.listTermEnds(state.AppliedIndex)
+	}
 	write, end := r.machine.wrapped.BeginCheckpoint()
 	space := w.config.Engine.Space(r.store.space)
 	var committed *wire.ReplicaState

@@ -43,6 +43,9 @@ func (r *replica) recordSourceLog(response *wire.RaftMessage) {
 // findCommittedEntry returns the last committed entry at or below the index of last, an entry of another log. Its term is 0 if unknown.
 func (r *replica) findCommittedEntry(last recovery.Position) recovery.Position {
 	s := r.store
+	if end := s.findTermEnd(last.Term); end != nil && last.Index >= getLastIndex(end) {
+		return recovery.Position{Term: end.Term, Index: getLastIndex(end)}
+	}
 	if last.Index < s.baseIndex && last.Term == s.baseTerm { // One leader appended last and then the base, which is committed.
 		return last
 	}

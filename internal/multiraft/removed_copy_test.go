@@ -11,6 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/continuity"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
@@ -224,19 +225,51 @@ func TestFindCommittedEntryInTruncatedLog(t *testing.T) {
 
 // The members have released the entry, and their logs start in a later term.
 func TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation(t *testing.T) {
-	c := startCluster(t, 1, smallTiming, 3, threeNodes, []uint32{2, 3})
-	c.write(0, 5)
-	c.waitUntilConverged()
-	lastIndex := c.getReplica(1, 0).store.lastIndex()
-	c.crash(1)
-	c.setPlacement(0, 2, 3)
-	c.waitUntilConverged()
-	c.write(1, 1000)
-	c.flushCheckpoints(2, 3)
-	require.Greater(t, c.getReplica(2, 0).store.baseIndex, lastIndex)
-	c.corruptValueOn(4, 2, 3)
-	c.start(1)
-	knownbug.Expect(t, c.checkServes())
+	for _, restartsMembers := range []bool{false, true} {
+		c := startCluster(t, 1, smallTiming, 3, threeNodes, []uint32{2, 3})
+		c.activateVersion5()
+		c.write(0, 5)
+		c.waitUntilConverged()
+		lastIndex := c.getReplica(1, 0).store.lastIndex()
+		c.crash(1)
+		c.setPlacement(0, 2, 3)
+		c.waitUntilConverged()
+		c.write(1, 1000)
+		if restartsMembers {
+			c.crash(2, 3)
+			c.start(2, 3)
+			c.waitUntilConverged()
+		}
+		c.flushCheckpoints(2, 3)
+		require.Greater(t, c.getReplica(2, 0).store.baseIndex, lastIndex)
+		c.corruptValueOn(4, 2, 3)
+		c.start(1)
+		require.NoError(t, c.checkServes())
+		c.write(0, 1)
+		c.waitUntilConverged()
+	}
+}
+
+func TestCheckpointHasTheLatestTermEndsFromVersion5(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 1, []uint32{1})
+	checkpointAfterRestarts := func() *wire.ReplicaState {
+		for range 2 * maxTermEndCount {
+			c.crash(1)
+			c.start(1)
+			c.write(0, 1)
+		}
+		c.flushCheckpoints(1)
+		return c.getReplica(1, 0).store.checkpoint
+	}
+	require.Empty(t, checkpointAfterRestarts().TermEnds)
+	c.activateVersion5()
+	ends, s := checkpointAfterRestarts().TermEnds, c.getReplica(1, 0).store
+	require.Len(t, ends, maxTermEndCount)
+	for _, end := range ends {
+		require.Equal(t, end.Term, s.termAt(getLastIndex(end)))
+		require.Greater(t, s.termAt(getLastIndex(end)+1), end.Term)
+	}
+	require.Equal(t, s.checkpoint.AppliedTerm, s.termAt(getLastIndex(ends[len(ends)-1])+1))
 }
 
 // The leader has its checkpoint from a snapshot, which omits the index of the last write.
@@ -300,7 +333,7 @@ func TestRemovedReplicaAppliesNoForkedEntry(t *testing.T) {
 
 func (c *testCluster) activateVersion5() {
 	c.clusterMap.ClusterVersion = clusterversion.Version5
-	c.setPlacement(0, threeNodes...)
+	c.setPlacement(0, c.clusterMap.Groups[0].NodeIds...)
 }
 
 // truncateLogs releases the checkpointed entries of group 0 through maxIndex on each of nodeIDs.

@@ -1548,7 +1548,9 @@ type ReplicaState struct {
 	// In ascending order. If it is empty, any record may have changed at applied_index. A snapshot omits it.
 	Changes []*ChangeStep `protobuf:"bytes,30,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The last entries through applied_index, if they are known.
-	Checksums     *EntryChecksums `protobuf:"bytes,18,opt,name=checksums,proto3" json:"checksums,omitempty"`
+	Checksums *EntryChecksums `protobuf:"bytes,18,opt,name=checksums,proto3" json:"checksums,omitempty"`
+	// The last entries of the latest terms before applied_term, in ascending order. Some terms may be missing.
+	TermEnds      []*EntryChecksums `protobuf:"bytes,21,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1707,13 @@ func (x *ReplicaState) GetChanges() []*ChangeStep {
 func (x *ReplicaState) GetChecksums() *EntryChecksums {
 	if x != nil {
 		return x.Checksums
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetTermEnds() []*EntryChecksums {
+	if x != nil {
+		return x.TermEnds
 	}
 	return nil
 }
@@ -2204,7 +2213,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"ChangeStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8b\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc6\x05\n" +
 	"\fReplicaState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -2229,7 +2238,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vnode_fences\x18\x10 \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x122\n" +
 	"\achanges\x18\x1e \x03(\v2\x18.primakv.wire.ChangeStepR\achanges\x12:\n" +
-	"\tchecksums\x18\x12 \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksumsJ\x04\b\x0f\x10\x10J\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"\xf9\x02\n" +
+	"\tchecksums\x18\x12 \x01(\v2\x1c.primakv.wire.EntryChecksumsR\tchecksums\x129\n" +
+	"\tterm_ends\x18\x15 \x03(\v2\x1c.primakv.wire.EntryChecksumsR\btermEndsJ\x04\b\x0f\x10\x10J\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"\xf9\x02\n" +
 	"\tLogRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05space\x18\x02 \x01(\rR\x05space\x12\x12\n" +
@@ -2375,14 +2385,15 @@ var file_wire_raft_proto_depIdxs = []int32{
 	9,  // 16: primakv.wire.ReplicaState.node_fences:type_name -> primakv.wire.NodeFence
 	16, // 17: primakv.wire.ReplicaState.changes:type_name -> primakv.wire.ChangeStep
 	8,  // 18: primakv.wire.ReplicaState.checksums:type_name -> primakv.wire.EntryChecksums
-	10, // 19: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
-	9,  // 20: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
-	4,  // 21: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 19: primakv.wire.ReplicaState.term_ends:type_name -> primakv.wire.EntryChecksums
+	10, // 20: primakv.wire.LogRecord.entries:type_name -> primakv.wire.RaftEntry
+	9,  // 21: primakv.wire.LogRecord.node_fences:type_name -> primakv.wire.NodeFence
+	4,  // 22: primakv.wire.ReplicaStatus.role:type_name -> primakv.wire.ReplicaRole
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_raft_proto_init() }

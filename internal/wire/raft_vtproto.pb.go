@@ -409,6 +409,13 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 		}
 		r.Changes = tmpContainer
 	}
+	if rhs := m.TermEnds; rhs != nil {
+		tmpContainer := make([]*EntryChecksums, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TermEnds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1617,6 +1624,20 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if len(m.TermEnds) > 0 {
+		for iNdEx := len(m.TermEnds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TermEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.Checksums != nil {
 		size, err := m.Checksums.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2672,6 +2693,12 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.Checksums != nil {
 		l = m.Checksums.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.TermEnds) > 0 {
+		for _, e := range m.TermEnds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Changes) > 0 {
 		for _, e := range m.Changes {
@@ -6036,6 +6063,40 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				m.Checksums = &EntryChecksums{}
 			}
 			if err := m.Checksums.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermEnds = append(m.TermEnds, &EntryChecksums{})
+			if err := m.TermEnds[len(m.TermEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10489,6 +10550,40 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Checksums = &EntryChecksums{}
 			}
 			if err := m.Checksums.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermEnds = append(m.TermEnds, &EntryChecksums{})
+			if err := m.TermEnds[len(m.TermEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
