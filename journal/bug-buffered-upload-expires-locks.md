@@ -24,10 +24,10 @@ The heartbeats of that lock then wait behind the upload in the buffers of the ke
 the documented TTL stays. A claim of one job has one large value. The order of prewrites was never a safety rule. The fix was tested in virtual time only.
 
 **Fix for several large values.** The lock of the largest prewrite still waits for the second largest. If a large commit is aborted after it has run for longer than its TTL, its coordinator gives
-later large commits twice that duration, up to 10 minutes. The TTL thus at least doubles until a rerun commits. The coordinator keeps it, not the retry state, so a loop without `WithRetryOf` and the next job gain too.
+later large commits twice that TTL, up to 10 minutes. The TTL thus doubles until a rerun commits. The coordinator keeps it, not the retry state, so a loop without `WithRetryOf` and the next job gain too.
 It ends after a minute without a large commit that took over 2 s. A TTL decides only when a leader asks the primary to abort, so no outcome depends on it. This was tested in virtual time only.
 
-**Cost.** The first such commit is uploaded twice. If that client then dies during a large commit, its locks last for the longer TTL instead of 2 s. The same holds for a minute after a pause of the client has aborted a large commit.
+**Cost.** The first such commit is uploaded once per doubling. If that client then dies during a large commit, its locks last for the longer TTL instead of 2 s. A partition doubles the TTL for a minute, and [a pause does not](bug-pause-raises-the-ttl.md).
 
 **Not covered.** A small commit can lose its locks behind the upload of another transaction of its client, and is rerun.
 

@@ -45,7 +45,7 @@ type commit struct {
 
 	node            listNode[commit]
 	ttl             time.Duration
-	trackedAt       time.Duration
+	heartbeatTime   time.Duration // Since trackCommit, in ticks that have run, so without pauses of the process.
 	nextHeartbeatAt time.Duration
 	statusDueAt     time.Duration // Only in a Delegate. See failIfAborted.
 	onLockWait      func()        // Only in a Delegate. See callWithLockWaitReport.

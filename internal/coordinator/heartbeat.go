@@ -54,7 +54,7 @@ func (m *commit) chooseTTL() time.Duration {
 
 // trackCommit keeps the locks of m alive until untrackCommit.
 func (c *Coordinator) trackCommit(m *commit) {
-	m.ttl, m.trackedAt = m.chooseTTL(), c.loop.Now()
+	m.ttl, m.heartbeatTime = m.chooseTTL(), 0
 	m.nextHeartbeatAt = c.loop.Now() + m.ttl/3
 	c.commits.pushBack(&m.node, m)
 }
@@ -76,7 +76,7 @@ func (c *Coordinator) scheduleHeartbeats() {
 func (c *Coordinator) sendHeartbeats() {
 	now, due := c.loop.Now(), map[keyspace.GroupID][]keyspace.Timestamp{}
 	for m := range c.commits.iterate {
-		if m.nextHeartbeatAt > now {
+		if m.heartbeatTime += heartbeatTick; m.nextHeartbeatAt > now {
 			continue
 		}
 		m.nextHeartbeatAt = now + m.ttl/3

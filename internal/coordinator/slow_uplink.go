@@ -25,15 +25,16 @@ func (s *slowUplink) getMinTTL(now time.Duration) time.Duration {
 	return s.ttl
 }
 
-// observeUplink takes the result of m. An abort that may be an expiry at least doubles the TTL, so some rerun outlasts its uploads.
+// observeUplink takes the result of m. An expiry despite its heartbeats doubles the TTL, so some rerun outlasts its uploads.
+// The duration of m would be no better guess, since it may be that of a partition.
 func (m *commit) observeUplink(err error) {
 	if !m.isLarge() || m.sentCount == 0 || m.txn.options.LockTTL != 0 || m.lastPhase == afterValidation {
 		return
 	}
 	now, uplink := m.loop.Now(), &m.slowUplink
-	switch duration := now - m.trackedAt; {
+	switch duration := m.heartbeatTime; {
 	case errors.Is(err, ErrTxnAborted) && duration > m.ttl:
-		*uplink = slowUplink{min(max(uplink.getMinTTL(now), 2*duration), keyspace.MaxLockTTL), now + slowUplinkRetention}
+		*uplink = slowUplink{min(max(uplink.getMinTTL(now), 2*m.ttl), keyspace.MaxLockTTL), now + slowUplinkRetention}
 	case duration > MaxAdaptiveTTL && m.ttl > MaxAdaptiveTTL:
 		uplink.expiresAt = now + slowUplinkRetention
 	}
