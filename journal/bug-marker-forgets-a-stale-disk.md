@@ -15,7 +15,8 @@
 so no group waits after one loss at a time (`TestModelWithMarkers`).
 
 **Wrong guesses.** The earlier entry expected that the term in the marker would fix the model's trace. In that trace the replica has regained the term, so it needed the third fix.
-Nor does the term need a new format: it uses 8 bytes of a slot's padding, which an earlier release neither reads nor clears, and a value that lags refutes no disk.
+Nor does the term need a new format: it uses 8 bytes of a slot's padding, which an earlier release neither reads nor clears.
+That such a value can only lag was [another wrong guess](bug-ballot-outlasts-a-rollback.md).
 
 **Cost.** Two copies that lack only a vote now wait for `recover` too.
 

@@ -19,7 +19,7 @@ These later changes are not gated either. A reviewer (a model) checked them by r
 | `Error.unresolved_lock` | An old client ignores it. A new one answers with requests that the old release has. |
 | `RaftMessage.peer_clocks` | It is ignored, and an old leader passes on no clocks. |
 | `RaftMessage.unsynced_challenge` | Such a vote has no `challenge`, so an old candidate discards it. |
-| the vote in the restart marker | It is in padding that the old release neither reads nor clears. A value that lags refutes no disk. |
+| the vote in the restart marker | It is in padding that the old release neither reads nor clears. It is [void](bug-ballot-outlasts-a-rollback.md) once that release has written the slot. |
 | the durable end in `EXTENT-1`, the commit marker, the cluster marker | The old release opens none of these files. The first two stay lower bounds while it runs. |
 | the cancellation of a pending version | It clears a field that the old release has. |
 

@@ -19,8 +19,11 @@ type Marker []MarkerSlot
 type MarkerSlot struct {
 	writeCount atomic.Uint64 // Its lowest bit is the index of the complete entry.
 	entries    [2]Position
-	ballot     atomic.Uint64 // A release that does not write it leaves a lower value, which refutes no disk.
-	_          [16]byte      // No two slots share a cache line.
+	ballot     atomic.Uint64
+	// ballotWriteCount is the highest writeCount at which ballot is valid. An earlier release raises only writeCount, and
+	// may meanwhile rebuild the replica without its vote, so that ballot would refute a current disk.
+	ballotWriteCount atomic.Uint64
+	_                [8]byte // No two slots share a cache line.
 }
 
 // Ballot orders the pairs of term and vote of a replica. Raft only raises it.
@@ -50,14 +53,18 @@ func (m Marker) GetDurableEntry(group keyspace.GroupID) Position {
 func (m Marker) SetDurableEntry(group keyspace.GroupID, entry Position) {
 	if m != nil {
 		slot := &m[group]
-		slot.entries[(slot.writeCount.Load()+1)%2] = entry
+		writeCount := slot.writeCount.Load()
+		if slot.ballotWriteCount.Load() == writeCount {
+			slot.ballotWriteCount.Store(writeCount + 1)
+		}
+		slot.entries[(writeCount+1)%2] = entry
 		slot.writeCount.Add(1)
 	}
 }
 
-// GetDurableBallot returns the last argument of SetDurableBallot for group, or 0.
+// GetDurableBallot returns the last argument of SetDurableBallot for group, or 0 if an earlier release has written its slot since.
 func (m Marker) GetDurableBallot(group keyspace.GroupID) Ballot {
-	if m == nil {
+	if m == nil || m[group].ballotWriteCount.Load() < m[group].writeCount.Load() {
 		return 0
 	}
 	return Ballot(m[group].ballot.Load())
@@ -66,7 +73,9 @@ func (m Marker) GetDurableBallot(group keyspace.GroupID) Ballot {
 // SetDurableBallot must precede the sending of the vote in ballot.
 func (m Marker) SetDurableBallot(group keyspace.GroupID, ballot Ballot) {
 	if m != nil {
-		m[group].ballot.Store(uint64(ballot))
+		slot := &m[group]
+		slot.ballot.Store(uint64(ballot))
+		slot.ballotWriteCount.Store(slot.writeCount.Load())
 	}
 }
 
