@@ -12,12 +12,13 @@ import (
 func TestGroupWhoseQuorumNeedsBlockedStorageIsUnavailable(t *testing.T) {
 	for name, test := range map[string]struct {
 		voterIDs, demotedIDs []uint32
-		deadID               uint32
+		deadID, recoveringID uint32
 		cause                wire.DelayCause
 		isAvailable          bool
 	}{
 		"two voters":               {voterIDs: []uint32{1, 2}, cause: wire.DelayCause_DELAY_STORAGE},
 		"beside a dead voter":      {voterIDs: []uint32{1, 2, 3}, deadID: 3, cause: wire.DelayCause_DELAY_STORAGE},
+		"beside a restarted voter": {voterIDs: []uint32{1, 2, 3}, recoveringID: 3, cause: wire.DelayCause_DELAY_STORAGE},
 		"beside a demoted node":    {voterIDs: []uint32{1, 2, 3}, demotedIDs: []uint32{3}, cause: wire.DelayCause_DELAY_STORAGE},
 		"beside two working nodes": {voterIDs: []uint32{1, 2, 3}, cause: wire.DelayCause_DELAY_STORAGE, isAvailable: true},
 		"demoted itself":           {voterIDs: []uint32{1, 2, 3}, demotedIDs: []uint32{2}, cause: wire.DelayCause_DELAY_STORAGE, isAvailable: true},
@@ -27,6 +28,9 @@ func TestGroupWhoseQuorumNeedsBlockedStorageIsUnavailable(t *testing.T) {
 		status := &wire.ClusterStatus{Metadata: &wire.GroupStatus{LeaderNodeId: 1, Replicas: []*wire.ReplicaStatus{leader}}}
 		for _, id := range test.voterIDs {
 			status.Nodes = append(status.Nodes, &wire.NodeStatus{Id: id, Live: id != test.deadID})
+		}
+		if test.recoveringID != 0 {
+			status.Metadata.Replicas = append(status.Metadata.Replicas, &wire.ReplicaStatus{ReplicaId: uint64(test.recoveringID), Recovering: true})
 		}
 		status.Nodes[1].Health = &wire.NodeHealth{Condition: wire.HealthCondition_HEALTH_BLOCKED, Cause: test.cause}
 		if err := checkAvailability(status); test.isAvailable {

@@ -7,8 +7,8 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// ListNeededBlockedVoters returns the nodes with blocked storage among the voters of group, unless the other live voters are a
-// majority. Such nodes answer heartbeats, so the group keeps its leader although it commits nothing.
+// ListNeededBlockedVoters returns the nodes with blocked storage among the voters of group, unless the other live, trusted voters
+// are a majority. Such nodes answer heartbeats, so the group keeps its leader although it commits nothing.
 func ListNeededBlockedVoters(status *wire.ClusterStatus, group *wire.GroupStatus) (blockedNodeIDs []uint32) {
 	leader, workingCount := GetLeader(group), 0
 	for _, node := range status.Nodes {
@@ -16,7 +16,7 @@ func ListNeededBlockedVoters(status *wire.ClusterStatus, group *wire.GroupStatus
 		case !node.Live || !slices.Contains(leader.GetVoterNodeIds(), node.Id) || slices.Contains(leader.GetDemotedNodeIds(), node.Id):
 		case health.IsBlocked(node.Health) && node.Health.Cause == wire.DelayCause_DELAY_STORAGE:
 			blockedNodeIDs = append(blockedNodeIDs, node.Id)
-		default:
+		case !findReplica(group, node.Id).GetRecovering(): // A rejoin needs a majority of the other voters.
 			workingCount++
 		}
 	}
