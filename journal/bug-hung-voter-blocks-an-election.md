@@ -27,6 +27,6 @@ had timed out after 40 s, and now committed within about 1 s (one run each).
 
 **Limits.** The shard waits until the sync has hung for 10 s. It still waits for the disk with five voters, beside an empty or stale voter, during a change of voters, and if only the hung node has the longest log.
 `TestGroupResumesBesideAHungDiskAndASecondFault`, an expected failure, has five voters and the empty one.
-After a split vote, a candidate waits about a minute for the hung node's probe response, by reasoning.
+A [follower's restart](bug-follower-restart-beside-a-hung-disk.md) and a [lost vote](bug-repeated-unsynced-vote.md) needed further fixes.
 
 **Tests.** `TestGroupResumesAfterARestartOfItsLeaderBesideAHungDisk` replaces the case of `TestGroupResumesAfterARestartBeforeADemotion` that was an expected failure. The other tests in `unsynced_vote_test.go`, and `TestModelWithUnsyncedVotes`, check where the vote must not count.

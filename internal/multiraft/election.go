@@ -94,13 +94,16 @@ func (r *replica) receiveVote(vote *wire.RaftMessage) {
 		}
 		r.step(decodeMessage(vote))
 	} else if isCandidate && (!campaign.IsPreVote || !r.timer.hasWithdrawn) {
-		if r.isElectionOverdue() {
+		isRepeated := vote.UnsyncedChallenge != 0 // Its sender repeats it at each tick.
+		if r.isElectionOverdue() && !isRepeated {
 			r.timer.restart() // The confirmation of the votes may take another round trip.
 		}
 		r.distrustRelayedVote(vote)
 		winningVotes, hasEnoughVotes := r.recovery.HandleVote(vote, campaign)
 		r.timer.isStarting = r.timer.isStarting && !hasEnoughVotes
-		r.stepVotes(winningVotes)
+		if r.stepVotes(winningVotes); isRepeated {
+			r.campaignIfWinnableWith(vote)
+		}
 	}
 }
 

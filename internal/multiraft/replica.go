@@ -52,6 +52,8 @@ type replica struct {
 	votedRunID uint64
 	// unsyncedVote is nil, or a copy of the last granted vote or pre-vote that had to wait for a sync.
 	unsyncedVote *wire.RaftMessage
+	// electionRejoinRunID is the run ID in the last rejoin request for which the replica has stepped down, or 0.
+	electionRejoinRunID uint64
 	// isMarkingCommit means that tickCommitMarker waits for a sync.
 	isMarkingCommit bool
 

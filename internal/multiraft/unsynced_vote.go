@@ -1,9 +1,13 @@
 package multiraft
 
-import "github.com/primakv/primakv/internal/wire"
+import (
+	"slices"
+
+	"github.com/primakv/primakv/internal/wire"
+)
 
 // After a restart of its leader, a group of three needs all voters, and would wait for one whose disk hangs. That voter therefore
-// also sends its vote before the sync. See recovery.State.countsUnsyncedVotes for where it counts, and journal/bug-hung-voter-blocks-an-election.md.
+// also sends its vote before the sync. See recovery.State.CountsUnsyncedVotes for where it counts, and journal/bug-hung-voter-blocks-an-election.md.
 
 // holdUnsyncedVote keeps a copy of vote, which waits for a sync.
 func (r *replica) holdUnsyncedVote(vote *wire.RaftMessage) {
@@ -21,6 +25,28 @@ func (r *replica) tickUnsyncedVote() {
 	if r.unsyncedVote != nil && r.isNodeBlocked() {
 		r.send(r.unsyncedVote.CloneVT())
 	}
+}
+
+// campaignIfWinnableWith abandons an overdue election that would wait for a probe response from the sender of unsyncedVote.
+// The third voter has answered, so its vote was split or lost, and a new campaign needs no sync of that sender.
+func (r *replica) campaignIfWinnableWith(unsyncedVote *wire.RaftMessage) {
+	if r.isElectionOverdue() && r.recovery.CountsUnsyncedVotes() && r.recovery.CanWinWith(append(slices.Clip(r.timer.overdue.responses), unsyncedVote)) {
+		r.campaign()
+	}
+}
+
+// isRejoinBlockedByHungVoter reports whether the rejoin of the voter p, with runID, waits for a sync that an election would not need.
+// If an election for the same run has not helped, the other voter has synced its vote, and is merely slow.
+func (r *replica) isRejoinBlockedByHungVoter(p *peer, runID uint64) bool {
+	timeout := stallTimeout
+	if runID == r.electionRejoinRunID {
+		timeout = hungVoterTimeout
+	}
+	return p.recovery.IsRejoinPending() && r.isVoter(p.id) && r.recovery.CountsUnsyncedVotes() && slices.ContainsFunc(r.leadership.peers, func(other *peer) bool {
+		waitTicks := max(other.lagTracker.ticksSinceProgress, r.leadership.commitWaitTicks)
+		return other != p && r.isVoter(other.id) && r.getCondition(other.id) == wire.HealthCondition_HEALTH_BLOCKED &&
+			waitTicks > r.worker.config.Timing.countTicks(timeout)
+	})
 }
 
 func (r *replica) isNodeBlocked() bool {

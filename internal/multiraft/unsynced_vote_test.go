@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -75,4 +76,79 @@ func TestUnsyncedVoteCompletesNoMajority(t *testing.T) {
 	c.Advance(15 * time.Second)
 	c.crash(1)
 	require.False(t, c.advanceUntil(time.Minute, func() bool { return c.getReplica(2, 0).leadership != nil }))
+}
+
+func TestGroupCommitsAfterARestartOfAFollowerBesideAHungDisk(t *testing.T) {
+	for _, hungID := range []uint32{3, 1} { // Node 1 leads.
+		for _, hangDuration := range []time.Duration{0, 5 * time.Second, 30 * time.Second} {
+			for _, isIdle := range []bool{false, true} {
+				t.Run(fmt.Sprintf("hung=%d,hang=%v,idle=%t", hungID, hangDuration, isIdle), func(t *testing.T) {
+					for seed := range uint64(20) {
+						c := startCluster(t, seed, Timing{}, 3, threeNodes)
+						c.writeAndWaitForHeartbeats()
+						if c.getNode(hungID).isSyncHung = true; !isIdle {
+							c.write(0, 1)
+						}
+						c.Advance(hangDuration)
+						for _, isPause := range []bool{seed%2 == 0, seed%2 != 0} {
+							followerID := uint32(2)
+							if c.findLeader(0) == followerID {
+								followerID = 4 - hungID
+							}
+							if isPause {
+								c.getReplica(followerID, 0).recovery.Distrust(seed)
+							} else {
+								c.killProcess(followerID)
+								c.start(followerID)
+							}
+							start := c.Now()
+							c.writeAndWaitForHeartbeats()
+							require.Less(t, c.Now()-start, 20*time.Second, "seed %d", seed)
+						}
+						c.crash(hungID)
+						c.getNode(hungID).isSyncHung = false
+						c.start(hungID)
+						c.waitUntilConverged()
+					}
+				})
+			}
+		}
+	}
+}
+
+// Each sync blocks its node, but ends in time for a trusted majority, which elects a leader without the follower.
+func TestFollowerRejoinsBesideAVoterWhoseSyncsExceedTheStallTimeout(t *testing.T) {
+	for _, syncDelay := range []time.Duration{10500 * time.Millisecond, 11 * time.Second, 20 * time.Second} {
+		c := startCluster(t, 1, Timing{}, 3, threeNodes)
+		c.writeAndWaitForHeartbeats()
+		c.getNode(1).syncDelay, c.getNode(2).syncDelay, c.getNode(3).syncDelay = 11*time.Second, 11*time.Second, syncDelay
+		c.killProcess(2)
+		c.start(2)
+		c.waitUntil(5*time.Minute, func() bool { return c.getReplica(2, 0) != nil && c.getReplica(2, 0).recovery.IsTrusted() })
+	}
+}
+
+// Node 1 has the longest log. Node 2 grants its pre-vote, and restarts before the vote request arrives.
+func TestCandidateAbandonsALostTermBesideAHungVoter(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startCluster(t, seed, Timing{}, 3, threeNodes)
+		c.getNode(3).isSyncHung = true
+		c.write(0, 1)
+		c.Advance(15 * time.Second)
+		c.killProcess(2)
+		c.call(1, c.makeWrite(0, 0))
+		c.Advance(10 * time.Millisecond)
+		c.killProcess(1)
+		c.filter = func(message *wire.RaftMessage) bool {
+			return message.Type != wire.RaftMessageType_RAFT_VOTE || keyspace.GetNodeID(message.To) != 2
+		}
+		c.start(1, 2)
+		c.waitUntil(5*time.Second, func() bool { return c.getReplica(1, 0) != nil && c.getReplica(1, 0).isCandidate() })
+		c.Advance(10 * time.Millisecond)
+		c.killProcess(2)
+		c.filter = nil
+		c.start(2)
+		c.waitUntil(5*time.Second, func() bool { return c.findLeader(0) != 0 })
+		c.write(0, 1)
+	}
 }

@@ -64,7 +64,7 @@ func (s *State) HandleVote(vote *wire.RaftMessage, c Campaign) (winningVotes []*
 		return other.RunId == vote.RunId && (!isUnsynced(other) || isUnsynced(vote))
 	}):
 		return nil, false // Only a durable vote replaces an unsynced one of the same run.
-	case isUnsynced(vote) && !s.countsUnsyncedVotes():
+	case isUnsynced(vote) && !s.CountsUnsyncedVotes():
 		return nil, false
 	case vote.From != s.replica.ID && cmp.Or(vote.UnsyncedChallenge, vote.Challenge) != s.runID:
 		return nil, false // An earlier run has campaigned in the same term, possibly with a longer log.

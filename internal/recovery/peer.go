@@ -29,6 +29,9 @@ type Peer struct {
 // one, which may be empty.
 func (p *Peer) GetPendingFenceIndex() uint64 { return p.fenceIndex }
 
+// IsRejoinPending reports whether the peer's rejoin waits for a quorum of the other voters, to commit its fence or to confirm the leader.
+func (p *Peer) IsRejoinPending() bool { return p.request != nil && !p.isAccepted }
+
 // PrepareMessage adds a due challenge to an append or heartbeat for the peer, and reports whether it may be sent.
 // An append that precedes the pending fence would let an earlier process of the node reach it.
 func (p *Peer) PrepareMessage(message *wire.RaftMessage) bool {

@@ -31,10 +31,10 @@ func (t tally) isWon() bool {
 
 func isUnsynced(vote *wire.RaftMessage) bool { return vote.UnsyncedChallenge != 0 }
 
-// countsUnsyncedVotes is true for three voters. An unsynced vote then wins only with the durable votes of both others, which are a
+// CountsUnsyncedVotes is true for three voters. An unsynced vote then wins only with the durable votes of both others, which are a
 // majority that remembers the term. Its own part is to refuse a log that lacks what its sender has acknowledged. The sender forgets
 // the vote only in a crash, after which it is recovering, and affects no quorum without one of the others that is not lost.
-func (s *State) countsUnsyncedVotes() bool {
+func (s *State) CountsUnsyncedVotes() bool {
 	sets := s.replica.ListVoterSets()
 	return len(sets) == 1 && len(sets[0]) == 3
 }
