@@ -11,7 +11,7 @@ All stored changes belong to one version. `internal/wire/testdata/stored_schema.
 Fields that are only sent, and that c4ec086 ignores, are not gated: the evidence of a leader's rollback, the hints of the wait queue, and some details of reports and tokens. Gating them
 would have delayed fixes for lost data until the finalization. An old leader does refuse new fields of requests that it may log, so `recover` [omits them or refuses to start](bug-recover-fails-on-the-previous-release.md).
 
-These later changes are not gated either. A reviewer (a model) checked them by reading.
+These later changes are not gated either. A reviewer (a model) checked them by reading, and missed the two linked bugs, which a tester (a model) then found on real processes.
 
 | change | beside c4ec086 |
 | --- | --- |
@@ -20,10 +20,11 @@ These later changes are not gated either. A reviewer (a model) checked them by r
 | `RaftMessage.peer_clocks` | It is ignored, and an old leader passes on no clocks. |
 | `RaftMessage.unsynced_challenge` | Such a vote has no `challenge`, so an old candidate discards it. |
 | the vote in the restart marker | It is in padding that the old release neither reads nor clears. It is [void](bug-ballot-outlasts-a-rollback.md) once that release has written the slot. |
-| the durable end in `EXTENT-1`, the commit marker, the cluster marker | The old release opens none of these files. The first two stay lower bounds while it runs. |
+| the durable end in `EXTENT-1`, the commit marker, the cluster marker | The old release opens none of these files. The first two stay lower bounds while it only appends. The commit marker [does not](bug-commit-marker-outlasts-an-undone-upgrade.md) if all directories are restored under it. |
+| `stored_bytes` in reports and the status; `ReplicaStatus.replicated_term`, `replicated_index`, `member_replica_ids` | They are only sent. An old node leaves them empty. |
 | the cancellation of a pending version | It clears a field that the old release has. |
 
-`NodeIdentity.watched_runs`, `FreezeRequest.takeover_count` and the second voter of `recover` are gated.
+`NodeIdentity.watched_runs`, `FreezeRequest.takeover_count`, `ReplicaState.term_ends`, and the second voter and the replacement of the metadata group in `recover` are gated.
 
 ## Test
 

@@ -165,7 +165,7 @@ The gateway's part of [the fix for `SkipLocked` reruns](bug-rerun-stops-skip-loc
 
 ## Third review
 
-An independent reviewer (a model) read the diff of every test that was changed or deleted after 4a903669. It ran no mutation tests, and nobody else has checked what it restored.
+An independent reviewer (a model) read the diff of every test that was changed or deleted from 4a903669 to b9910768. It ran no mutation tests, and nobody else has checked what it restored.
 
 | test | what was lost | action |
 | --- | --- | --- |
@@ -185,3 +185,5 @@ These are as strict or stricter:
 | the wiped node | The scenario without a marker is still an expected failure, under another name. |
 | the log's extent | The erased record needs no idle second, and is checked in five positions. |
 | the election model | It prunes fewer states: empty disks, and copies that lack only a vote, are searched too. |
+| `TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation` | It was an expected failure, and passes at cluster version 5. Version 4 keeps that outage. |
+| `TestTTLExceedsItsBoundOnlyWhileLargeCommitsNeedThat` | The TTL now doubles per abort, and each value is still exact. |
