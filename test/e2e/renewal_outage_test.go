@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/localcluster"
 	"github.com/primakv/primakv/jobqueue"
 	"github.com/primakv/primakv/test/slowtest"
@@ -30,6 +32,18 @@ func TestRenewalOfABatchPassesAJobOnAnUnavailableShard(t *testing.T) {
 			})
 		}
 	}
+}
+
+// beginBlindDelete returns a transaction without a snapshot, so it does not conflict with the commit for whose lock it waits.
+func beginBlindDelete(t *testing.T, target *primakv.Client, key []byte) *primakv.Txn {
+	begun, err := target.Begin(newContext(t), primakv.WithPrimary(key))
+	require.NoError(t, err)
+	id := (*client.Txn)(begun).ID()
+	require.NoError(t, begun.Rollback(newContext(t)))
+	resumed, err := (*client.Client)(target).Resume(newContext(t), id, coordinator.ReadSet{}, coordinator.Options{HasOldStartTS: true, LockTTL: time.Minute})
+	require.NoError(t, err)
+	require.NoError(t, resumed.Delete(key))
+	return (*primakv.Txn)(resumed)
 }
 
 // checkRenewalInOutage returns false before the fault if it has lost a race with the claim or the renewal.
@@ -76,9 +90,7 @@ func checkRenewalInOutage(t *testing.T, isLeaseAvailable bool, payloadSize int) 
 	waitUntil(t, "the claim has started", func() bool { return queue.ClaimAttemptCount() > 0 })
 	time.Sleep(leaseDuration)
 	// This transaction waits behind the claim's lock on a lease, and then delays the renewal until the nodes are dead.
-	renewalBlocker, err := outage.client.Begin(newContext(t), primakv.WithLockTTL(time.Minute))
-	require.NoError(t, err)
-	require.NoError(t, renewalBlocker.Delete([]byte(queuePrefix+"l"+string(availableID[:]))))
+	renewalBlocker := beginBlindDelete(t, outage.client, []byte(queuePrefix+"l"+string(availableID[:])))
 	rollbackResult := make(chan error, 1)
 	time.AfterFunc(100*time.Millisecond, func() { rollbackResult <- holder.Rollback(t.Context()) })
 	_, err = renewalBlocker.Prepare(newContext(t))
