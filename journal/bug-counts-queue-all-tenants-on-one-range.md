@@ -9,3 +9,4 @@
 **Fix.** That scan reports locks instead of waiting for them, so its range is queued only after a conflict in it. The same holds for loops without `WithRetryOf`.
 
 **Test.** `TestScanThatReportsLocksGetsARangeOnlyAfterAConflictInIt` failed before.
+The tester's script then had no failed call in four runs. In a fifth, whose 3 CPUs also ran tests and the full CI, 31 of 3,655 calls were refused, after at most 2.6 s instead of 9.8 s. Overloaded CPUs are the likely cause, but no control ran beside it.
