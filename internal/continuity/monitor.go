@@ -11,6 +11,7 @@ package continuity
 import (
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,9 @@ const (
 	driftDivisor         = 100
 	// observationResolution keeps concurrent observers from writing one cache line at each call.
 	observationResolution = 10 * time.Millisecond
+	// maxOtherProcessCount bounds the memory for a node that keeps restarting. Only that many other processes of the node,
+	// all named since the last report of a process, can evict its bound.
+	maxOtherProcessCount = 64
 )
 
 // Source is what a machine shows of its own continuity. Its methods may be called from any goroutine.
@@ -82,9 +86,11 @@ type contact struct {
 // peerClock is what a process knows of the clock of another node.
 type peerClock struct {
 	contact atomic.Pointer[contact] // nil until the first message of that node.
-	// reported is nil, or the bound that a third node has sent for another process than that of contact. It precedes
-	// the first contact with that process, whose clock could otherwise have lost any time unnoticed.
-	reported atomic.Pointer[contact]
+	mutex   sync.Mutex              // Guards otherContacts, and each change of the process of contact.
+	// otherContacts has the bounds that third nodes have sent, and former values of contact: one per process, the latest update last.
+	// Without its bound, a process could lose any time before its next message. Process IDs have no order, and reports and
+	// messages may be outdated, so no process replaces the bound of another.
+	otherContacts []contact
 }
 
 // getMinPeerTime returns a time that the peer's clock has reached at the boot time now, unless it has gone back or
@@ -175,11 +181,11 @@ func (m *Monitor) Receive(message *wire.RaftMessage, observed Observation) Obser
 		observed = m.Observe()
 	}
 	if message.SenderProcessId != 0 {
-		m.recordContact(keyspace.GetNodeID(message.From), contact{message.SenderProcessId, time.Duration(message.SenderTimeMs) * time.Millisecond, observed.bootTime})
+		m.getPeer(keyspace.GetNodeID(message.From)).recordContact(contact{message.SenderProcessId, time.Duration(message.SenderTimeMs) * time.Millisecond, observed.bootTime})
 	}
 	for _, clock := range message.PeerClocks {
 		if last := m.findContact(clock.NodeId); last == nil || last.processID != clock.ProcessId {
-			recordLatest(&m.getPeer(clock.NodeId).reported, contact{clock.ProcessId, time.Duration(clock.MinTimeMs) * time.Millisecond, observed.bootTime})
+			m.getPeer(clock.NodeId).recordReport(contact{clock.ProcessId, time.Duration(clock.MinTimeMs) * time.Millisecond, observed.bootTime})
 		}
 	}
 	return observed
@@ -206,20 +212,46 @@ func (m *Monitor) RecordRollback() {
 	m.startRun(next, "it has forgotten messages that it sent to a peer, as after the restore of a snapshot")
 }
 
-func (m *Monitor) recordContact(nodeID uint32, latest contact) {
-	peer := m.getPeer(nodeID)
-	if last, reported := peer.contact.Load(), peer.reported.Load(); reported != nil && reported.processID == latest.processID && (last == nil || last.processID != latest.processID) {
-		peer.contact.CompareAndSwap(last, reported)
+// recordContact takes the clock in a message from the node itself.
+func (p *peerClock) recordContact(latest contact) {
+	if last := p.contact.Load(); last != nil && last.processID == latest.processID {
+		if latest.supersedes(last) {
+			p.contact.CompareAndSwap(last, new(latest))
+		}
+		return
 	}
-	recordLatest(&peer.contact, latest)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if last := p.contact.Load(); last != nil {
+		p.mergeOtherContact(*last)
+	}
+	p.contact.Store(new(p.mergeOtherContact(latest)))
 }
 
-// recordLatest keeps the earlier contact in slot while latest would show lost time, until the peer has learned of that.
-func recordLatest(slot *atomic.Pointer[contact], latest contact) {
-	last := slot.Load()
-	if last == nil || latest.processID != last.processID || latest.sentAt >= last.getMinPeerTime(latest.receivedAt)+observationResolution {
-		slot.CompareAndSwap(last, new(latest))
+// recordReport takes the bound that a third node has sent.
+func (p *peerClock) recordReport(reported contact) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.mergeOtherContact(reported)
+}
+
+// mergeOtherContact requires p.mutex. It returns the resulting bound for the process of latest.
+func (p *peerClock) mergeOtherContact(latest contact) contact {
+	if index := slices.IndexFunc(p.otherContacts, func(other contact) bool { return other.processID == latest.processID }); index >= 0 {
+		if !latest.supersedes(&p.otherContacts[index]) {
+			latest = p.otherContacts[index]
+		}
+		p.otherContacts = slices.Delete(p.otherContacts, index, index+1)
+	} else if len(p.otherContacts) == maxOtherProcessCount {
+		p.otherContacts = slices.Delete(p.otherContacts, 0, 1)
 	}
+	p.otherContacts = append(p.otherContacts, latest)
+	return latest
+}
+
+// supersedes compares two contacts with one process. It is false while c would show lost time, until the peer has learned of that.
+func (c *contact) supersedes(other *contact) bool {
+	return c.sentAt >= other.getMinPeerTime(c.receivedAt)+observationResolution
 }
 
 // getPeer adds the node nodeID if it is unknown.

@@ -169,3 +169,32 @@ func BenchmarkFrame(b *testing.B) {
 		monitor.Stamp(response, monitor.Receive(request, monitor.Observe()))
 	}
 }
+
+// reportClock passes the bound of p for the clock of subject to recipient.
+func (p *testProcess) reportClock(subject, recipient *testProcess) {
+	message := p.makeMessage(recipient)
+	p.AddPeerClock(message, uint32(subject.nodeID), p.Observe())
+	recipient.receive(message)
+}
+
+// See journal/bug-outdated-clock-replaces-a-current-one.md.
+func TestClockOfAnEarlierProcessDoesNotHideLostTime(t *testing.T) {
+	for lostTime, expected := range map[time.Duration]Interruptions{0: {}, time.Minute: {1, 1}} {
+		for _, isReported := range []bool{true, false} {
+			earlier, current := startProcess(1, time.Hour), startProcess(1, 2*time.Hour)
+			leader, lagging, otherLeader := startProcess(2, 3*time.Hour), startProcess(3, 4*time.Hour), startProcess(4, 5*time.Hour)
+			if isReported {
+				otherLeader.receive(earlier.makeMessage(otherLeader))
+				leader.receive(current.makeMessage(leader))
+				leader.reportClock(current, lagging)
+				otherLeader.reportClock(earlier, lagging)
+			} else {
+				lagging.receive(current.makeMessage(lagging))
+				lagging.receive(earlier.makeMessage(lagging))
+			}
+			runFor(lostTime, lagging)
+			lagging.receive(current.makeMessage(lagging))
+			require.Equal(t, expected, current.receive(lagging.makeMessage(current)), "isReported=%v", isReported)
+		}
+	}
+}
