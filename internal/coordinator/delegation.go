@@ -16,7 +16,8 @@ import (
 // already, and a holder must release its spans at the moment when Commit is sent.
 func (m *commit) tryDelegate() bool {
 	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.queue.priority != 0 ||
-		!m.loadShare.isSmall() || slices.ContainsFunc(m.prepared.Participants, m.router.IsUnreachable) {
+		!m.loadShare.isSmall() || slices.ContainsFunc(m.prepared.Participants, m.isUnreachableForDelegate) ||
+		slices.ContainsFunc(m.validations, func(v validation) bool { return m.isUnreachableForDelegate(v.shard) }) {
 		return false
 	}
 	request := &wire.Request{Group: m.primaryShard, Body: &wire.Request_DelegateCommit{DelegateCommit: m.newDelegateRequest()}}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/primakv/primakv/internal/eventloop"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/loadcontrol"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -43,8 +42,10 @@ type forwardedCall struct {
 	onResend          func() // See NotifyOnResend.
 }
 
+// shouldForward excludes a shard whose probe has failed. The client may reach it although the delegate does not, and its window must count new work.
 func (f *forwardingRouter) shouldForward(request *wire.Request) bool {
-	return request.GetDelegateCommit() != nil || f.loadShare.isSmall() && isForwardable(request) && request.SizeVT() <= maxForwardedSize
+	return request.GetDelegateCommit() != nil ||
+		f.loadShare.isSmall() && isForwardable(request) && request.SizeVT() <= maxForwardedSize && !f.hasFailedProbe(request.Group)
 }
 
 func (f *forwardingRouter) newEnvelope(request *wire.Request, timeout time.Duration) *wire.Request {
@@ -65,15 +66,14 @@ func (f *forwardingRouter) Send(request *wire.Request) {
 	f.Router.Send(request)
 }
 
-// Call implements rpc.Caller. New work for a shard whose probe has failed goes directly, so that its window counts it.
+// Call implements rpc.Caller.
 func (f *forwardingRouter) Call(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
-	isUnavailable := f.hasFailedProbe(request.Group)
-	if isUnavailable {
-		f.probeShard(request.Group)
-	}
-	if f.shouldForward(request) && (!isUnavailable || !loadcontrol.IsNewWork(request)) {
+	switch {
+	case f.shouldForward(request):
 		f.forwardCall(request, timeout, done)
-	} else {
+	case f.hasFailedProbe(request.Group):
+		f.callDirectlyAfterFailedProbe(request, timeout, done)
+	default:
 		f.Router.Call(request, timeout, done)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 // This file detects the outage of a shard whose requests are forwarded, which the wrapped Router does not observe.
 // The probes are forwarded too, so that the clients of a slow cluster open no further connections.
+// A failed probe may show only a fault of the delegate's links, so all requests for its shard go directly until a probe succeeds.
 
 const (
 	// slowCallAge is the age at which a forwarded call causes a probe of its shards.
@@ -23,15 +24,35 @@ const (
 type shardProbe struct {
 	isPending bool
 	hasFailed bool // The latest one has ended with UNAVAILABLE.
+	// hasDirectResponse means that the shard has served a direct call since the first failure. The wrapped Router then observes it.
+	hasDirectResponse bool
 }
 
 // IsUnreachable implements Router.
 func (f *forwardingRouter) IsUnreachable(group keyspace.GroupID) bool {
-	return f.Router.IsUnreachable(group) || f.hasFailedProbe(group)
+	return f.Router.IsUnreachable(group) || f.hasFailedProbe(group) && !f.probes[group].hasDirectResponse
 }
 
 func (f *forwardingRouter) hasFailedProbe(group keyspace.GroupID) bool {
 	return f.probes[group].hasFailed && f.loadShare.isSmall()
+}
+
+// isUnreachableForDelegate reports whether shard is unreachable, or its latest forwarded probe has failed.
+func (c *Coordinator) isUnreachableForDelegate(shard keyspace.GroupID) bool {
+	forwarding, isForwarding := c.router.(*forwardingRouter)
+	return c.router.IsUnreachable(shard) || isForwarding && forwarding.hasFailedProbe(shard)
+}
+
+func (f *forwardingRouter) callDirectlyAfterFailedProbe(request *wire.Request, timeout time.Duration, done func(*wire.Response)) {
+	shard := request.Group
+	f.probeShard(shard)
+	f.Router.Call(request, timeout, func(response *wire.Response) {
+		if probe := f.probes[shard]; probe.hasFailed && response.Error == nil {
+			probe.hasDirectResponse = true
+			f.probes[shard] = probe
+		}
+		done(response)
+	})
 }
 
 // probeShardsIfSlow probes the shards of call once, if call has reached minAge.
@@ -44,6 +65,9 @@ func (f *forwardingRouter) probeShardsIfSlow(call *forwardedCall, minAge time.Du
 	for _, shard := range call.request.GetDelegateCommit().GetParticipants() {
 		f.probeShard(shard)
 	}
+	for _, v := range call.request.GetDelegateCommit().GetValidations() {
+		f.probeShard(v.Shard)
+	}
 }
 
 // probeShard inspects an arbitrary transaction, because a Delegate forwards no ping.
@@ -55,11 +79,12 @@ func (f *forwardingRouter) probeShard(shard keyspace.GroupID) {
 	if f.probes == nil {
 		f.probes = map[keyspace.GroupID]shardProbe{}
 	}
-	f.probes[shard] = shardProbe{isPending: true, hasFailed: probe.hasFailed}
+	probe.isPending = true
+	f.probes[shard] = probe
 	request := newInspectRequest(shard, TxnID{StartTS: keyspace.TimestampStep, Primary: placeholderPrimary})
 	f.forwardCall(request, RequestTimeout, func(response *wire.Response) {
 		if response.Error.GetCode() == wire.ErrorCode_UNAVAILABLE {
-			f.probes[shard] = shardProbe{hasFailed: true}
+			f.probes[shard] = shardProbe{hasFailed: true, hasDirectResponse: f.probes[shard].hasDirectResponse}
 			f.loop.After(probeRetryDelay, func() { f.repeatFailedProbe(shard) })
 		} else {
 			delete(f.probes, shard)

@@ -180,3 +180,49 @@ func TestFailedProbeIsRepeatedWithoutACall(t *testing.T) {
 	h.advance(time.Minute)
 	h.expectNoPending("forward@4")
 }
+
+// startClientWithFailedProbe returns a client whose delegate does not reach shard 2.
+func startClientWithFailedProbe(t *testing.T) (*harness, *Txn) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	h.forwardToShard4()
+	h.coordinator.router.(*forwardingRouter).probeShard(2)
+	h.answerForwardedProbe(2, unavailableResponse)
+	h.coordinator.router.(*forwardingRouter).probeShard(2)
+	h.skipSent()
+	return h, txn
+}
+
+// See journal/bug-delegate-cannot-reach-a-shard.md.
+func TestCommitBypassesADelegateThatCannotReachItsShard(t *testing.T) {
+	h, txn := startClientWithFailedProbe(t)
+	h.commit(h.put(txn, key2))
+	h.answer(newStatus(wire.TxnState_NONE, 0), "inspectlock@2")
+	h.expectSent("inspectlock@2", "prewrite@2")
+	require.False(t, h.coordinator.router.IsUnreachable(2))
+
+	h.answerForwardedProbe(2, unavailableResponse)
+	require.False(t, h.coordinator.router.IsUnreachable(2))
+	h.coordinator.router.Send(&wire.Request{Group: 2, Body: &wire.Request_Heartbeat{Heartbeat: new(wire.HeartbeatRequest)}})
+	h.expectSent("heartbeat@2")
+	h.unreachable[2] = true
+	require.True(t, h.coordinator.router.IsUnreachable(2))
+}
+
+func TestCommitIsNotDelegatedIfTheDelegateCannotReachOneOfItsShards(t *testing.T) {
+	for name, writtenKeys := range map[string][][]byte{"participant": {key1, key2}, "validation": {key1}} {
+		t.Run(name, func(t *testing.T) {
+			h, txn := startClientWithFailedProbe(t)
+			h.read(txn, key2, new(wire.Value))
+			h.commit(h.put(txn, writtenKeys...))
+			h.loop.Advance(0)
+			var forwarded []*wire.Request
+			for _, e := range h.exchanges {
+				if e.request.GetForward() != nil {
+					forwarded = append(forwarded, unwrapRequest(t, e.request))
+				}
+			}
+			require.NotNil(t, forwarded[len(forwarded)-1].GetPrewrite(), "the client must send its own prewrite to shard 1")
+		})
+	}
+}
