@@ -83,6 +83,7 @@ func (l *leader) tick() {
 	l.advanceClusterVersion()
 	l.cancelBlockedFinalization()
 	l.rebalance()
+	l.preferUpgradedLeader()
 }
 
 func (l *leader) proposeRetention() {

@@ -36,6 +36,7 @@ type Config struct {
 	Settings Settings
 	Logger   *slog.Logger
 	Versions clusterversion.Range // Those of the binary. Zero selects clusterversion.Supported.
+	Address  string               // The node's, as in the map.
 	// FirstMap is the node's copy of the map. It is used only if the log has no map, in which case
 	// no node has any but the one that init created.
 	FirstMap *wire.ClusterMap

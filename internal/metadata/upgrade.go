@@ -6,6 +6,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -67,6 +68,26 @@ func (l *leader) cancelBlockedFinalization() {
 	} else if now-l.finalization.unblockedAt >= cancellationDelay {
 		l.config.Logger.Warn("cancelling the finalization of an upgrade, because a node keeps running an earlier release", "cluster_version", version)
 		l.editMap(func(next *wire.ClusterMap) { next.PendingClusterVersion = 0 })
+	}
+}
+
+// preferUpgradedLeader keeps the leadership from a node without the pending version, whose release may be unable to cancel it.
+// A new leader cannot wait for reports, since the preferred node may get the leadership before them. It follows rebalance, and overrides its order.
+func (l *leader) preferUpgradedLeader() {
+	version, nodeIDs := l.latestMap.PendingClusterVersion, l.latestMap.Groups[keyspace.MetadataGroup].NodeIds
+	if version == 0 || !l.config.Versions.Contains(version) {
+		return
+	}
+	index := slices.IndexFunc(nodeIDs, func(nodeID uint32) bool {
+		node := l.latestMap.Nodes[nodeID-1]
+		return node.State == wire.NodeState_ACTIVE &&
+			(node.Address == l.config.Address || l.isLive(nodeID) && l.nodes[nodeID-1].report.GetVersion().GetLatest() >= version)
+	})
+	if index > 0 {
+		l.config.Logger.Info("preferring a metadata leader that has the pending version", "node", nodeIDs[index], "cluster_version", version)
+		l.editMap(func(next *wire.ClusterMap) {
+			next.Groups[keyspace.MetadataGroup].NodeIds = slices.Concat(nodeIDs[index:], nodeIDs[:index])
+		})
 	}
 }
 

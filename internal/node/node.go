@@ -213,7 +213,7 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 		Loop: loop, Space: space, Replica: replica, Signer: &n.signer, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
 		Versions: n.config.Upgrade.Versions, GetVersionMismatch: n.config.Upgrade.GetVersionMismatch, OnRestoreState: n.isRestoreIncomplete.Store,
 		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
-		ProbeNode:    n.probeSilentNode, GetNodeMap: n.ClusterMap, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
+		ProbeNode:    n.probeSilentNode, GetNodeMap: n.ClusterMap, Address: n.config.Address, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // rollBackDuringFinalization returns the number of a node that holds back a finalization with the old binary.
@@ -76,4 +78,37 @@ func TestOnlyACancellationLowersTheDirectoryVersion(t *testing.T) {
 	require.False(t, isFinalizationCancelled(finalized, cancelled))
 	require.False(t, isFinalizationCancelled(nil, cancelled))
 	require.False(t, isFinalizationCancelled(pending, &wire.ClusterMap{ClusterVersion: oldVersion, Generation: 1}))
+}
+
+// rollBackPreferredLeader returns an error if that node leads the metadata group a minute later. The simulated old binary would
+// still cancel the finalization then, unlike the real one. See journal/bug-rolled-back-node-regains-the-metadata-leadership.md.
+func (c *cluster) rollBackPreferredLeader(waitsForElection bool) error {
+	c.scheduler.Advance(time.Minute)
+	nodeID := c.getStatus().Metadata.LeaderNodeId
+	require.Equal(c.t, c.getNode(1).ClusterMap().Groups[0].NodeIds[0], nodeID, "the leader must be the preferred one")
+	require.Nil(c.t, c.beginFinalization())
+	stopped := c.stopNode(int(nodeID))
+	if waitsForElection {
+		c.waitForStatus(func(status *wire.ClusterStatus) bool { return status.Metadata.LeaderNodeId != nodeID })
+	}
+	c.selectBinary(oldVersion)
+	require.NoError(c.t, c.startNode(int(nodeID), stopped))
+	c.scheduler.Advance(time.Minute)
+	status := c.waitUntilReady()
+	require.Equal(c.t, newVersion, status.Upgrade.PendingVersion)
+	if status.Metadata.LeaderNodeId == nodeID {
+		return fmt.Errorf("the rolled-back node %d leads the metadata group while version %d is pending", nodeID, newVersion)
+	}
+	return nil
+}
+
+func TestRolledBackNodeDoesNotRegainTheMetadataLeadership(t *testing.T) {
+	c := startUpgradedCluster(t)
+	require.NoError(t, c.rollBackPreferredLeader(true))
+	c.scheduler.Advance(5 * time.Minute)
+	require.Zero(t, c.getStatus().Upgrade.PendingVersion)
+}
+
+func TestRolledBackNodeThatWinsTheNextElectionLosesTheMetadataLeadership(t *testing.T) {
+	knownbug.Expect(t, startUpgradedCluster(t).rollBackPreferredLeader(false))
 }
