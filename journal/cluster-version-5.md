@@ -21,7 +21,7 @@ These later changes are not gated either. A reviewer (a model) checked them by r
 | `RaftMessage.unsynced_challenge` | Such a vote has no `challenge`, so an old candidate discards it. |
 | the vote in the restart marker | It is in padding that the old release neither reads nor clears. It is [void](bug-ballot-outlasts-a-rollback.md) once that release has written the slot. |
 | the durable end in `EXTENT-1`, the commit marker, the cluster marker | The old release opens none of these files. The first two stay lower bounds while it only appends. The commit marker [does not](bug-commit-marker-outlasts-an-undone-upgrade.md) if all directories are restored under it. |
-| `stored_bytes` in reports and the status; `ReplicaStatus.replicated_term`, `replicated_index`, `member_replica_ids` | They are only sent. An old node leaves them empty. |
+| `stored_bytes` in reports and the status; `ReplicaStatus.replicated_term`, `replicated_index`, `member_replica_ids`; `has_unfinished_rebuild` | They are only sent. An old node leaves them empty. |
 | the cancellation of a pending version | It clears a field that the old release has. |
 
 `NodeIdentity.watched_runs`, `FreezeRequest.takeover_count`, `ReplicaState.term_ends`, and the second voter and the replacement of the metadata group in `recover` are gated.

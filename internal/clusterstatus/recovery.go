@@ -76,7 +76,7 @@ func (d diagnoser) adviseConfirmation(command string) string {
 }
 
 // listRolledBackNodes returns, in ascending order, the nodes whose confirmation `primakv recover` ignores: those of the members
-// whose logs end before the fence of their group's latest replica.
+// whose logs end before the fence of their group's latest replica, unless they are being rebuilt.
 func listRolledBackNodes(status *wire.ClusterStatus) (nodeIDs []uint32) {
 	for _, group := range ListGroups(status) {
 		latest := findLatestReplica(group)
@@ -84,7 +84,8 @@ func listRolledBackNodes(status *wire.ClusterStatus) (nodeIDs []uint32) {
 		for _, replica := range group.Replicas {
 			last := &wire.LogPosition{Term: replica.LastTerm, Index: replica.LastIndex}
 			// The report of a replica that is trusted may merely be older than that of latest.
-			if replica.Recovering && replica.LastIndex > 0 && slices.Contains(latest.GetMemberReplicaIds(), replica.ReplicaId) && EndsBeforeFence(last, replicated) {
+			if replica.Recovering && replica.LastIndex > 0 && !replica.HasUnfinishedRebuild &&
+				slices.Contains(latest.GetMemberReplicaIds(), replica.ReplicaId) && EndsBeforeFence(last, replicated) {
 				nodeIDs = append(nodeIDs, keyspace.GetNodeID(replica.ReplicaId))
 			}
 		}

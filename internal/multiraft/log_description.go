@@ -15,7 +15,8 @@ func (r *replica) describeLog() *wire.ReplicaLog {
 	s := r.store
 	locate := func(index uint64) *wire.LogPosition { return &wire.LogPosition{Term: s.termAt(index), Index: index} }
 	log := &wire.ReplicaLog{Group: r.group, ReplicaId: r.id, Committed: locate(s.commit), Last: locate(s.lastIndex())}
-	log.HasLostState = r.hasLostState() || r.hasUnfinishedRebuild()
+	log.HasUnfinishedRebuild = r.hasUnfinishedRebuild()
+	log.HasLostState = r.hasLostState() || log.HasUnfinishedRebuild
 	replicated := r.recovery.GetReplicatedPosition()
 	log.Replicated = &wire.LogPosition{Term: replicated.Term, Index: replicated.Index}
 	for index := s.baseIndex; index <= s.lastIndex(); index++ {

@@ -18,7 +18,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		Recovering: !r.recovery.IsTrusted(), Serving: r.isServing(),
 		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners), DemotedNodeIds: keyspace.ListNodeIDs(listFullyDemoted(r.applied)),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
-		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging,
+		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging, HasUnfinishedRebuild: r.hasUnfinishedRebuild(),
 	}
 	if r.leaderID == 0 {
 		replicated := r.recovery.GetReplicatedPosition()

@@ -228,8 +228,10 @@ type ReplicaLog struct {
 	Replicated *LogPosition `protobuf:"bytes,9,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	// The approximate size of a snapshot of the replica.
 	SnapshotBytes int64 `protobuf:"varint,10,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replica has started empty and has not caught up, so it may never have acknowledged replicated. It implies has_lost_state.
+	HasUnfinishedRebuild bool `protobuf:"varint,20,opt,name=has_unfinished_rebuild,json=hasUnfinishedRebuild,proto3" json:"has_unfinished_rebuild,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaLog) Reset() {
@@ -330,6 +332,13 @@ func (x *ReplicaLog) GetSnapshotBytes() int64 {
 		return x.SnapshotBytes
 	}
 	return 0
+}
+
+func (x *ReplicaLog) GetHasUnfinishedRebuild() bool {
+	if x != nil {
+		return x.HasUnfinishedRebuild
+	}
+	return false
 }
 
 type LogPosition struct {
@@ -975,7 +984,7 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\x06R\tprocessId\"\xbe\x03\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessId\"\xf4\x03\n" +
 	"\n" +
 	"ReplicaLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -993,7 +1002,8 @@ const file_wire_generation_proto_rawDesc = "" +
 	"replicated\x18\t \x01(\v2\x19.primakv.wire.LogPositionR\n" +
 	"replicated\x12%\n" +
 	"\x0esnapshot_bytes\x18\n" +
-	" \x01(\x03R\rsnapshotBytes\"7\n" +
+	" \x01(\x03R\rsnapshotBytes\x124\n" +
+	"\x16has_unfinished_rebuild\x18\x14 \x01(\bR\x14hasUnfinishedRebuild\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"+\n" +

@@ -96,6 +96,7 @@ func (m *ReplicaLog) CloneVT() *ReplicaLog {
 	r.HasLostState = m.HasLostState
 	r.Replicated = m.Replicated.CloneVT()
 	r.SnapshotBytes = m.SnapshotBytes
+	r.HasUnfinishedRebuild = m.HasUnfinishedRebuild
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -579,6 +580,18 @@ func (m *ReplicaLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnfinishedRebuild {
+		i--
+		if m.HasUnfinishedRebuild {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SnapshotBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytes))
@@ -1445,6 +1458,9 @@ func (m *ReplicaLog) SizeVT() (n int) {
 	}
 	if m.SnapshotBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytes))
+	}
+	if m.HasUnfinishedRebuild {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2403,6 +2419,26 @@ func (m *ReplicaLog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnfinishedRebuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnfinishedRebuild = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4637,6 +4673,26 @@ func (m *ReplicaLog) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnfinishedRebuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnfinishedRebuild = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

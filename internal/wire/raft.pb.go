@@ -1890,8 +1890,10 @@ type ReplicaStatus struct {
 	ReplicatedTerm   uint64   `protobuf:"varint,70,opt,name=replicated_term,json=replicatedTerm,proto3" json:"replicated_term,omitempty"`
 	ReplicatedIndex  uint64   `protobuf:"varint,71,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	MemberReplicaIds []uint64 `protobuf:"varint,72,rep,packed,name=member_replica_ids,json=memberReplicaIds,proto3" json:"member_replica_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// See ReplicaLog.
+	HasUnfinishedRebuild bool `protobuf:"varint,73,opt,name=has_unfinished_rebuild,json=hasUnfinishedRebuild,proto3" json:"has_unfinished_rebuild,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2092,6 +2094,13 @@ func (x *ReplicaStatus) GetMemberReplicaIds() []uint64 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetHasUnfinishedRebuild() bool {
+	if x != nil {
+		return x.HasUnfinishedRebuild
+	}
+	return false
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
@@ -2256,7 +2265,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x12\x1b\n" +
 	"\tis_author\x18\f \x01(\bR\bisAuthorJ\x04\b\n" +
-	"\x10\v\"\xf3\x06\n" +
+	"\x10\v\"\xa9\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2288,7 +2297,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x16stalled_voter_node_ids\x18\x12 \x03(\rR\x13stalledVoterNodeIds\x12'\n" +
 	"\x0freplicated_term\x18F \x01(\x04R\x0ereplicatedTerm\x12)\n" +
 	"\x10replicated_index\x18G \x01(\x04R\x0freplicatedIndex\x12,\n" +
-	"\x12member_replica_ids\x18H \x03(\x04R\x10memberReplicaIdsJ\x04\b3\x104*?\n" +
+	"\x12member_replica_ids\x18H \x03(\x04R\x10memberReplicaIds\x124\n" +
+	"\x16has_unfinished_rebuild\x18I \x01(\bR\x14hasUnfinishedRebuildJ\x04\b3\x104*?\n" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +
