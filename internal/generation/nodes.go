@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
-	// attemptTimeout bounds one request to a node. A lost node gets only one.
+	// attemptTimeout separates the copies of an unanswered request to a node. A lost node gets only one.
 	attemptTimeout = 2500 * time.Millisecond
 	retryDelay     = 100 * time.Millisecond
 	// inspectionTimeout allows for the three round trips of a new TLS connection, at a second each.
@@ -142,33 +141,6 @@ func (r *Run) callSurvivors(newRequest func(*wire.Node) *wire.RecoveryRequest, d
 			}
 		})
 	}
-}
-
-// callNode repeats request until node answers or deadline has passed, and records an inspection in the answer. It does not call
-// done after the end of the run.
-func (r *Run) callNode(node *wire.Node, request *wire.RecoveryRequest, deadline time.Duration, done func(*wire.Error)) {
-	if r.done == nil {
-		return
-	}
-	r.config.Router.CallNode(node.Address, wrapRecoveryRequest(request), attemptTimeout, func(response *wire.Response) {
-		found, failure := response.GetAdmin().GetInspection(), response.Error
-		if report := found.GetReport(); report.GetNodeId() != 0 && report.NodeId != node.Id {
-			failure = rpc.Errorf(wire.ErrorCode_CONFLICT, "the address leads to node %d", report.NodeId)
-		}
-		if found.GetClusterMap().GetVersion() >= r.newestMap.Version {
-			r.newestMap = found.ClusterMap
-		}
-		switch {
-		case r.done == nil:
-		case failure.GetCode() == wire.ErrorCode_UNAVAILABLE && r.config.Loop.Now() < deadline:
-			r.config.Loop.After(retryDelay, func() { r.callNode(node, request, deadline, done) })
-		default:
-			if failure == nil && found != nil {
-				r.inspections[node.Id] = inspection{NodeInspection: found}
-			}
-			done(failure)
-		}
-	})
 }
 
 func newInspectRequest() *wire.RecoveryRequest {
