@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -29,6 +30,7 @@ type proposal struct {
 	origins  []request // Parallel to commands.
 	// valueSize is the size, in bytes, of the lock values that the commands may commit. A replica may have to load all of them.
 	valueSize int
+	takenAt   time.Duration // The time of takeEntry.
 }
 
 // proposalQueue holds the leader's commands from their proposal until they are applied, in log order.
@@ -127,7 +129,7 @@ func (s *Shard) TakeProposal() []byte {
 	}
 	data := s.leader.proposals.takeEntry()
 	if data != nil {
-		s.leader.watchReplication()
+		s.leader.recordTakenEntry()
 	}
 	return data
 }

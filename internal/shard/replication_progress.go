@@ -20,46 +20,63 @@ const (
 	// An entry counts as in transit for transitTimePerByte, a rate of 33 KB/s, and for at most maxTransitTime.
 	transitTimePerByte = 30 * time.Microsecond
 	maxTransitTime     = time.Minute
+	// After an entry that took minSlowEntryLatency, as on disks with slow syncs, the next counts as in transit for slowEntryFactor
+	// times that latency: it may wait for a sync in progress and then for its own. Below that, no sender's timeout is in reach.
+	minSlowEntryLatency = time.Second
+	slowEntryFactor     = 2
 )
 
 // replicationProgress measures how fast the entries of a leader are committed and applied.
 type replicationProgress struct {
 	recentBytes float64 // A moving average of the bytes per maxProposalDelay.
 	lastEntryAt time.Duration
+	// lastEntryLatency is the time from takeEntry to the application of the latest entry.
+	lastEntryLatency time.Duration
 	// oldestSince is the time since which the oldest entry in flight has been the oldest.
 	oldestSince       time.Duration
 	isReportScheduled bool
 }
 
-func (p *replicationProgress) recordEntry(size int, now time.Duration) {
+func (p *replicationProgress) recordEntry(entry *proposal, now time.Duration) {
 	elapsed := float64(max(now-p.lastEntryAt, 1)) / float64(maxProposalDelay)
 	weight := -math.Expm1(-elapsed)
-	p.recentBytes += weight * (float64(size)/elapsed - p.recentBytes)
-	p.lastEntryAt, p.oldestSince = now, now
+	p.recentBytes += weight * (float64(entry.dataSize)/elapsed - p.recentBytes)
+	p.lastEntryAt, p.oldestSince, p.lastEntryLatency = now, now, now-entry.takenAt
 }
 
 func (p *replicationProgress) getQueueLimit() int {
 	return int(min(max(p.recentBytes, minQueuedBytes), maxQueuedBytes))
 }
 
-func getTransitTime(entry *proposal) time.Duration {
-	return min(time.Duration(entry.dataSize)*transitTimePerByte, maxTransitTime)
+// getTransitTime returns the delay that the size of entry, or the latency of the latest entry, explains. A quorum that hangs after
+// fast entries explains none, so its senders time out.
+func (p *replicationProgress) getTransitTime(entry *proposal) time.Duration {
+	transitTime := time.Duration(entry.dataSize) * transitTimePerByte
+	if p.lastEntryLatency >= minSlowEntryLatency {
+		transitTime = max(transitTime, slowEntryFactor*p.lastEntryLatency)
+	}
+	return min(transitTime, maxTransitTime)
 }
 
-// watchReplication follows each takeEntry that returns an entry.
+// recordTakenEntry follows each takeEntry that returns an entry.
+func (l *leader) recordTakenEntry() {
+	q, now := &l.proposals, l.config.Loop.Now()
+	if q.entries[q.inFlightCount-1].takenAt = now; q.inFlightCount == 1 {
+		q.progress.oldestSince = now
+	}
+	l.watchReplication()
+}
+
+// watchReplication schedules reportReplication if the latest entry in flight may be slow.
 func (l *leader) watchReplication() {
 	q := &l.proposals
-	if q.inFlightCount == 1 {
-		q.progress.oldestSince = l.config.Loop.Now()
-	}
-	if !q.progress.isReportScheduled && getTransitTime(q.entries[q.inFlightCount-1]) > rpc.MaxWait {
+	if !q.progress.isReportScheduled && q.inFlightCount > 0 && q.progress.getTransitTime(q.entries[q.inFlightCount-1]) > rpc.MaxWait {
 		q.progress.isReportScheduled = true
 		l.config.Loop.After(rpc.MaxWait, l.reportReplication)
 	}
 }
 
-// reportReplication answers QUEUED to the requests that have long waited for an entry whose size explains the delay.
-// That restarts their timeouts.
+// reportReplication answers QUEUED to the requests that have long waited for an entry in transit. That restarts their timeouts.
 func (l *leader) reportReplication() {
 	q, now := &l.proposals, l.config.Loop.Now()
 	if !l.isCurrent() || q.inFlightCount == 0 {
@@ -67,15 +84,14 @@ func (l *leader) reportReplication() {
 		return
 	}
 	l.config.Loop.After(rpc.MaxWait, l.reportReplication)
-	if now-q.progress.oldestSince >= getTransitTime(q.entries[0]) {
+	if now-q.progress.oldestSince >= q.progress.getTransitTime(q.entries[0]) {
 		return
 	}
-	failure := rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d is replicating an entry of %d bytes", l.config.Group, q.entries[0].dataSize)
-	for _, entry := range q.entries {
-		for _, origin := range entry.origins {
-			if now >= origin.deadline {
-				origin.Fail(failure)
-			}
+	failure := rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d is replicating an entry of %d bytes, and its last entry took %v",
+		l.config.Group, q.entries[0].dataSize, q.progress.lastEntryLatency.Round(time.Millisecond))
+	for _, waiter := range l.listCommandWaiters() {
+		if now >= waiter.deadline {
+			waiter.Fail(failure)
 		}
 	}
 }

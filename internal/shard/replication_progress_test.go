@@ -64,3 +64,18 @@ func TestProposalsWaitBrieflyAtAnyRateOfReplication(t *testing.T) {
 		require.Less(t, longestDelay, time.Second, "at %d bytes per second", bytesPerSecond)
 	}
 }
+
+func TestRequestsAreKeptAliveForTwiceTheLatencyOfASlowEntry(t *testing.T) {
+	for latency, expectedReportCount := range map[time.Duration]int{900 * time.Millisecond: 0, 3 * time.Second: 11, time.Hour: 119} {
+		h := newHarness(t)
+		h.isPaused = true
+		h.sendSizedPrewrite(2, 100)
+		h.replicate()
+		h.loop.Advance(latency)
+		second := h.sendSizedPrewrite(3, 100)
+		h.replicate()
+		h.leader.Apply(h.entries[0], true)
+		h.loop.Advance(2 * maxTransitTime)
+		require.ElementsMatch(t, slices.Repeat(codeRecorder{wire.ErrorCode_QUEUED}, expectedReportCount), *second, "after an entry of %v", latency)
+	}
+}

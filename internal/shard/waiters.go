@@ -62,7 +62,11 @@ func (l *leader) iterateWaiterLists(yield func([]request) bool) {
 
 // listQuorumWaiters returns the requests that wait for a command or for a confirmation of leadership.
 func (l *leader) listQuorumWaiters() []request {
-	waiters := slices.Clone(l.unconfirmed)
+	return slices.Concat(l.unconfirmed, l.listCommandWaiters())
+}
+
+// listCommandWaiters returns the requests that the application of a proposed command answers.
+func (l *leader) listCommandWaiters() (waiters []request) {
 	for _, entry := range l.proposals.entries {
 		waiters = append(waiters, entry.origins...)
 	}

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/primakv/primakv/internal/engine"
+)
 
 // This file holds the faults that slow a node down, or cut one link, without stopping anything.
 
@@ -9,7 +13,7 @@ const minRetransmissionTimeout = 200 * time.Millisecond
 
 // degradation is the state of these faults on one machine.
 type degradation struct {
-	syncDelay time.Duration
+	syncDelay, flushDelay time.Duration
 	// hungSyncs holds the completions of the syncs that started while hangCount was positive.
 	hungSyncs []func()
 	hangCount int
@@ -41,6 +45,19 @@ func (m *machine) scheduleSync(complete func()) {
 		m.hungSyncs = append(m.hungSyncs, schedule)
 	} else {
 		schedule()
+	}
+}
+
+// delayedEngine delays the end of the background work that flushes it by the flushDelay of its machine.
+type delayedEngine struct {
+	*engine.Memory
+	machine *machine
+}
+
+func (e delayedEngine) Flush() {
+	e.Memory.Flush()
+	for _, loop := range e.machine.loops {
+		loop.blockedTime += e.machine.flushDelay
 	}
 }
 

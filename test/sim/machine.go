@@ -100,7 +100,7 @@ func (m *machine) start() {
 		Join:               s.listNodeAddresses(),
 		Loops:              loops,
 		Log:                countingLog{m.disk.log, s.coverage},
-		Engine:             m.disk.engine,
+		Engine:             delayedEngine{m.disk.engine, m},
 		Sender:             m.endpoint,
 		MemoryLimit:        s.settings.memoryLimit,
 		VersionMemoryLimit: s.settings.memoryLimit / 4 * 3,

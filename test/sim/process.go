@@ -20,6 +20,8 @@ type process struct {
 	isPaused  bool
 	backlog   []func()  // The callbacks that became due during a pause.
 	timers    list.List // Of each pending timer.
+	// blockedTime is the time for which the current work of Go has waited for the disk.
+	blockedTime time.Duration
 }
 
 type timer struct {
@@ -64,8 +66,9 @@ func (p *process) After(delay time.Duration, callback func()) {
 
 func (p *process) Go(work, done func()) {
 	p.schedule(drawDuration(p.Rand(), 5*time.Millisecond), func() {
+		p.blockedTime = 0
 		work()
-		p.schedule(drawDuration(p.Rand(), 5*time.Millisecond), done)
+		p.schedule(p.blockedTime+drawDuration(p.Rand(), 5*time.Millisecond), done)
 	})
 }
 

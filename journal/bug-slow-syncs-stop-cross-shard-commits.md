@@ -1,0 +1,22 @@
+# Syncs of 1.5 s stopped cross-shard commits
+
+**Found by** an independent tester (a model) of the fixes. It is a regression of the [second sync](bug-truncated-log-of-a-confirmed-survivor.md).
+
+**Symptom.** With syncs of 1.5 s on all nodes, or on one while another was stopped, 0 or 1 of 8 transactions committed. The previous release committed all.
+
+**Cause.** A record waits for the log's current group and for its own, which is now 4 syncs. A router fails a request after 5 s without a response, and a leader
+reported progress only for a large entry. Each attempt was aborted while its prewrite was being synced, and each rerun met the same timeout.
+
+**Fix.** An entry also counts as in transit for twice the latency of the shard's previous entry, if that took a second or more. Its waiters get `QUEUED`, as for a large entry.
+No timeout is longer: a quorum that hangs after fast entries still fails its requests after 5 s.
+
+| rejected | why |
+| --- | --- |
+| `QUEUED` until a sync counts as hung | Each request to a hung quorum would take 15 s instead of 5. |
+| Record and extent in one sync, or in two at once | Neither orders them. A power loss could keep the extent and drop the record, and that disk equals one whose acknowledged record was erased. |
+| The same, with a copy of the latest group in the extent | It would be sound, because the copy repairs either case. It writes each byte twice, and needs a new format and a new path of recovery. Not attempted. |
+
+**Cost.** The first slow entry of a leader may still cost an attempt. A quorum that hangs after a slow entry holds its requests for up to a minute longer.
+A commit still takes 12 to 16 syncs under load, 17 to 24 s at 1.5 s, so such disks need a longer `--timeout` than the default.
+
+**Tests.** `TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout`, whose six cases failed before, and `TestRequestsAreKeptAliveForTwiceTheLatencyOfASlowEntry`.

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/generation"
+)
+
+const (
+	// A record waits for the log's current group and for its own, each of which syncs twice.
+	syncsPerLogWrite = 4
+	syncsPerFlush    = 5
+)
+
+// requireCommits requires that calls of Update, each on 6 new keys, all commit within timeout.
+func (s *simulation) requireCommits(t *testing.T, timeout time.Duration) {
+	const callCount = 8
+	clients := []*client{s.startClientWithShare(neverDelegate), s.startClientWithShare(alwaysDelegate)}
+	startedAt, endedCount, failureCount := s.scheduler.Now(), 0, 0
+	for callIndex := range callCount {
+		call := &contender{client: clients[callIndex%len(clients)], timeout: timeout}
+		for keyIndex := range 6 {
+			call.keys = append(call.keys, fmt.Append(nil, startedAt, "/", callIndex, "/", keyIndex))
+		}
+		call.runCall(func() { endedCount, failureCount = endedCount+1, failureCount+call.failureCount })
+		s.scheduler.Advance(400 * time.Millisecond)
+	}
+	require.True(t, s.scheduler.AdvanceUntil(timeout, func() bool { return endedCount == callCount }), "%d of %d calls ended", endedCount, callCount)
+	require.Zero(t, failureCount)
+	t.Logf("the calls took %v", s.scheduler.Now()-startedAt)
+}
+
+func TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout(t *testing.T) {
+	for _, syncLatency := range []time.Duration{1500 * time.Millisecond, 2200 * time.Millisecond, 3 * time.Second} {
+		for _, isDegraded := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v, degraded %v", syncLatency, isDegraded), func(t *testing.T) {
+				t.Parallel()
+				s := startContentionCluster(t)
+				s.network.minLatency = s.network.latency // Messages arrive in order.
+				slowMachines, writeLatency := s.machines, syncsPerLogWrite*syncLatency
+				if isDegraded {
+					s.machines[0].killProcess()
+					s.scheduler.Advance(10 * time.Second)
+					slowMachines = s.machines[1:2]
+				}
+				for _, m := range slowMachines {
+					m.syncDelay = writeLatency
+				}
+				s.requireCommits(t, 15*writeLatency)
+			})
+		}
+	}
+}
+
+func TestRecoverFinishesIfAFlushOutlastsTheResendOfAStep(t *testing.T) {
+	for _, syncLatency := range []time.Duration{600 * time.Millisecond, time.Second} {
+		t.Run(syncLatency.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startContentionCluster(t)
+			s.network.minLatency = s.network.latency // Messages arrive in order.
+			lost, restarted, slow := s.machines[0], s.machines[1], s.machines[2]
+			lost.killProcess()
+			lost.isLost = true
+			restarted.killProcess()
+			restarted.start()
+			s.scheduler.Advance(3 * time.Second)
+			slow.syncDelay, slow.flushDelay = 2*syncLatency, syncsPerFlush*syncLatency
+
+			result, err := s.recoverCluster(generation.Config{}, lost)
+			require.NoError(t, err)
+			require.NotZero(t, result.Generation)
+			s.requireCommits(t, recoveryTimeout)
+		})
+	}
+}
