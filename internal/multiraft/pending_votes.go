@@ -20,6 +20,7 @@ const maxOverdueTimeouts = 64
 // overdueElection is the state of a candidate that has timed out since its last vote arrived.
 type overdueElection struct {
 	timeoutCount int
+	isEnding     bool                // See abandonElectionSoon.
 	responses    []*wire.RaftMessage // The result of predictVote for the latest probe response of each node.
 }
 
@@ -77,6 +78,20 @@ func (r *replica) campaignIfAnswered(response *wire.RaftMessage) {
 	overdue.responses = append(slices.DeleteFunc(overdue.responses, isFromNodeOf(response.From)), r.predictVote(response))
 	isSilent := func(id uint64) bool { return !slices.ContainsFunc(overdue.responses, isFromNodeOf(id)) }
 	if r.recovery.CanWinWith(overdue.responses) || !slices.ContainsFunc(r.listOtherVoters(), isSilent) {
-		r.campaign()
+		r.abandonElectionSoon()
 	}
+}
+
+// abandonElectionSoon allows for a vote that a probe response has overtaken. One sync releases both, and a new
+// term would repeat that race after another sync. The arrival of a vote ends the overdue state.
+func (r *replica) abandonElectionSoon() {
+	if r.timer.overdue.isEnding {
+		return
+	}
+	r.timer.overdue.isEnding = true
+	r.worker.loop.After(r.worker.config.Timing.HeartbeatInterval/5, func() {
+		if !r.isClosed && r.timer.overdue.isEnding && r.isCandidate() {
+			r.campaign()
+		}
+	})
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// A record waits for the log's current group and for its own, each of which syncs twice.
 	syncsPerLogWrite = 4
+	// A commit has three steps, each of which may wait for an earlier entry. Two attempts and their aborts may precede it.
+	maxWritesPerCall = 15
 	syncsPerFlush    = 5
 )
 
@@ -40,7 +42,6 @@ func TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout(t *testing.
 			t.Run(fmt.Sprintf("%v, degraded %v", syncLatency, isDegraded), func(t *testing.T) {
 				t.Parallel()
 				s := startContentionCluster(t)
-				s.network.minLatency = s.network.latency // Messages arrive in order.
 				slowMachines, writeLatency := s.machines, syncsPerLogWrite*syncLatency
 				if isDegraded {
 					s.machines[0].killProcess()
@@ -50,7 +51,7 @@ func TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout(t *testing.
 				for _, m := range slowMachines {
 					m.syncDelay = writeLatency
 				}
-				s.requireCommits(t, 15*writeLatency)
+				s.requireCommits(t, maxWritesPerCall*writeLatency)
 			})
 		}
 	}
@@ -61,7 +62,6 @@ func TestRecoverFinishesIfAFlushOutlastsTheResendOfAStep(t *testing.T) {
 		t.Run(syncLatency.String(), func(t *testing.T) {
 			t.Parallel()
 			s := startContentionCluster(t)
-			s.network.minLatency = s.network.latency // Messages arrive in order.
 			lost, restarted, slow := s.machines[0], s.machines[1], s.machines[2]
 			lost.killProcess()
 			lost.isLost = true
@@ -74,6 +74,31 @@ func TestRecoverFinishesIfAFlushOutlastsTheResendOfAStep(t *testing.T) {
 			require.NoError(t, err)
 			require.NotZero(t, result.Generation)
 			s.requireCommits(t, recoveryTimeout)
+		})
+	}
+}
+
+// The simulated network reorders messages, so the responses to a candidate's probes overtake the vote of the same sync.
+func TestFailoverBesideASlowVoterTakesFewSyncs(t *testing.T) {
+	const writeLatency = 6 * time.Second
+	for victimIndex := range 3 {
+		t.Run(fmt.Sprint(victimIndex), func(t *testing.T) {
+			t.Parallel()
+			s := startContentionCluster(t)
+			s.machines[(victimIndex+1)%3].syncDelay = writeLatency
+			s.requireCommits(t, recoveryTimeout)
+			victim := s.machines[victimIndex]
+			victim.killProcess()
+			// A group may need two terms, each of which waits for a write in progress and for its own.
+			require.True(t, s.scheduler.AdvanceUntil(4*writeLatency, func() bool {
+				for group := range s.settings.shardCount + 1 {
+					if s.network.observer.groups[group].getLeaderAddress() == victim.address {
+						return false
+					}
+				}
+				return true
+			}), "a group has no new leader")
+			s.requireCommits(t, maxWritesPerCall*writeLatency)
 		})
 	}
 }
