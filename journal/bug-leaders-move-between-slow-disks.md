@@ -16,4 +16,4 @@ and a case of `TestElectionConvergesWithAVoterWhoseSyncsAreSlow` lost a write's 
 **Tests.** `TestLeadershipStaysAmongEquallySlowDisks` failed before in two of its three cases.
 
 **Unchanged.** A failover waits for several syncs in a row. In the simulator, with syncs of 3 s and a light load, the first commit of a transaction after a kill took 24, 30 and 63 s in three seeds,
-and over a minute in a fourth. That was not examined, and has no test.
+and over a minute in a fourth. See [the later examination](bug-probe-response-overtakes-a-slow-vote.md).

@@ -7,7 +7,7 @@
 **Cause.** A record waits for the log's current group and for its own, which is now 4 syncs. A router fails a request after 5 s without a response, and a leader
 reported progress only for a large entry. Each attempt was aborted while its prewrite was being synced, and each rerun met the same timeout.
 
-**Fix.** An entry also counts as in transit for twice the latency of the shard's previous entry, if that took a second or more. Its waiters get `QUEUED`, as for a large entry.
+**Fix.** An entry also counts as in transit for twice the latency of an entry that took a second or more: the shard's previous one, or a recent one of another shard that the node leads. Its waiters get `QUEUED`, as for a large entry.
 No timeout is longer: a quorum that hangs after fast entries still fails its requests after 5 s.
 
 | rejected | why |
@@ -16,7 +16,11 @@ No timeout is longer: a quorum that hangs after fast entries still fails its req
 | Record and extent in one sync, or in two at once | Neither orders them. A power loss could keep the extent and drop the record, and that disk equals one whose acknowledged record was erased. |
 | The same, with a copy of the latest group in the extent | It would be sound, because the copy repairs either case. It writes each byte twice, and needs a new format and a new path of recovery. Not attempted. |
 
-**Cost.** The first slow entry of a leader may still cost an attempt. A quorum that hangs after a slow entry holds its requests for up to a minute longer.
-A commit still takes 12 to 16 syncs under load, 17 to 24 s at 1.5 s, so such disks need a longer `--timeout` than the default.
+**First attempt.** Each shard learned only from its own entries. Most transactions then lost an attempt and an abort per step, and took 30 to 40 s instead of 19 to 25.
 
-**Tests.** `TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout`, whose six cases failed before, and `TestRequestsAreKeptAliveForTwiceTheLatencyOfASlowEntry`.
+**Cost.** A leader with an entry in flight has a timer of 0.5 s. The first slow entry of a node may still cost an attempt. A quorum that hangs after a slow entry holds its requests for up to a minute longer.
+A commit still takes 12 to 16 syncs under load, 17 to 25 s at 1.5 s, so such disks need a longer `--timeout` than the default.
+
+**What remains.** A node that passes for slow still transfers its leaderships, even if all disks are as slow or the quorum needs its own. At 1.5 s, that stops those shards for 10 to 25 s.
+
+**Tests.** `TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout`, whose six cases failed before, `TestRequestsAreKeptAliveForTwiceTheLatencyOfASlowEntry` and `TestSlowEntryOfAnotherShardKeepsRequestsAliveOnlyWhileItIsRecent`.

@@ -30,13 +30,12 @@ func (s *Shard) ApplyInBackground(data []byte, now time.Duration) bool {
 func (s *Shard) applyEntry(data []byte, isLocal bool, now time.Duration) {
 	if isLocal {
 		proposals := &s.leader.proposals
-		proposals.progress.recordEntry(proposals.entries[0], now)
+		s.leader.recordAppliedEntry(proposals.entries[0], now)
 		proposals.endMerging(proposals.entries[0])
 		s.applyProposal(proposals.entries[0], now)
 		if proposals.removeOldest(); len(s.leader.waiters[awaitsProposedPrewrite]) > 0 {
 			s.leader.wake(&s.leader.waiters[awaitsProposedPrewrite])
 		}
-		s.leader.watchReplication()
 	} else {
 		s.applyEncoded(data, now)
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync/atomic"
+
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/shard/locktable"
 	"github.com/primakv/primakv/internal/shard/readregistry"
@@ -20,6 +22,7 @@ type Budgets struct {
 	watches         *watch.Budget
 	waiters         waiterBudget
 	registeredReads *readregistry.Budget
+	lastSlowEntry   atomic.Pointer[slowEntry] // Of any leader, or nil.
 }
 
 // NewBudgets gives limit bytes each to small locks, large locks, preloads and waiting requests, twice as many to watches,

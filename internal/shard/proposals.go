@@ -129,7 +129,7 @@ func (s *Shard) TakeProposal() []byte {
 	}
 	data := s.leader.proposals.takeEntry()
 	if data != nil {
-		s.leader.recordTakenEntry()
+		s.leader.watchReplication()
 	}
 	return data
 }

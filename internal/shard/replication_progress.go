@@ -48,29 +48,36 @@ func (p *replicationProgress) getQueueLimit() int {
 	return int(min(max(p.recentBytes, minQueuedBytes), maxQueuedBytes))
 }
 
-// getTransitTime returns the delay that the size of entry, or the latency of the latest entry, explains. A quorum that hangs after
-// fast entries explains none, so its senders time out.
-func (p *replicationProgress) getTransitTime(entry *proposal) time.Duration {
+// slowEntry is the immutable record of an entry that took minSlowEntryLatency or more.
+type slowEntry struct{ latency, appliedAt time.Duration }
+
+func (l *leader) recordAppliedEntry(entry *proposal, now time.Duration) {
+	p := &l.proposals.progress
+	if p.recordEntry(entry, now); p.lastEntryLatency >= minSlowEntryLatency {
+		l.config.Budgets.lastSlowEntry.Store(&slowEntry{p.lastEntryLatency, now})
+	}
+}
+
+// getTransitTime returns the delay of entry that its size or a slow entry explains: the latest of this leader, or one that
+// another leader of the node has just applied, since they share disks. A quorum that hangs after fast entries explains none.
+func (l *leader) getTransitTime(entry *proposal) time.Duration {
 	transitTime := time.Duration(entry.dataSize) * transitTimePerByte
-	if p.lastEntryLatency >= minSlowEntryLatency {
-		transitTime = max(transitTime, slowEntryFactor*p.lastEntryLatency)
+	if latency := l.proposals.progress.lastEntryLatency; latency >= minSlowEntryLatency {
+		transitTime = max(transitTime, slowEntryFactor*latency)
+	}
+	if slow := l.config.Budgets.lastSlowEntry.Load(); slow != nil && entry.takenAt < slow.appliedAt+slowEntryFactor*slow.latency {
+		transitTime = max(transitTime, slowEntryFactor*slow.latency)
 	}
 	return min(transitTime, maxTransitTime)
 }
 
-// recordTakenEntry follows each takeEntry that returns an entry.
-func (l *leader) recordTakenEntry() {
+// watchReplication follows each takeEntry that returns an entry.
+func (l *leader) watchReplication() {
 	q, now := &l.proposals, l.config.Loop.Now()
 	if q.entries[q.inFlightCount-1].takenAt = now; q.inFlightCount == 1 {
 		q.progress.oldestSince = now
 	}
-	l.watchReplication()
-}
-
-// watchReplication schedules reportReplication if the latest entry in flight may be slow.
-func (l *leader) watchReplication() {
-	q := &l.proposals
-	if !q.progress.isReportScheduled && q.inFlightCount > 0 && q.progress.getTransitTime(q.entries[q.inFlightCount-1]) > rpc.MaxWait {
+	if !q.progress.isReportScheduled {
 		q.progress.isReportScheduled = true
 		l.config.Loop.After(rpc.MaxWait, l.reportReplication)
 	}
@@ -84,7 +91,7 @@ func (l *leader) reportReplication() {
 		return
 	}
 	l.config.Loop.After(rpc.MaxWait, l.reportReplication)
-	if now-q.progress.oldestSince >= q.progress.getTransitTime(q.entries[0]) {
+	if now-q.progress.oldestSince >= l.getTransitTime(q.entries[0]) {
 		return
 	}
 	failure := rpc.Errorf(wire.ErrorCode_QUEUED, "shard %d is replicating an entry of %d bytes, and its last entry took %v",

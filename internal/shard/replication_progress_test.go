@@ -79,3 +79,17 @@ func TestRequestsAreKeptAliveForTwiceTheLatencyOfASlowEntry(t *testing.T) {
 		require.ElementsMatch(t, slices.Repeat(codeRecorder{wire.ErrorCode_QUEUED}, expectedReportCount), *second, "after an entry of %v", latency)
 	}
 }
+
+func TestSlowEntryOfAnotherShardKeepsRequestsAliveOnlyWhileItIsRecent(t *testing.T) {
+	const latency = 3 * time.Second
+	for idleTime, expectedReportCount := range map[time.Duration]int{time.Second: 11, 2 * latency: 0} {
+		h := newHarness(t)
+		h.isPaused = true
+		h.leader.config.Budgets.lastSlowEntry.Store(&slowEntry{latency: latency, appliedAt: h.loop.Now()})
+		h.loop.Advance(idleTime)
+		codes := h.sendSizedPrewrite(2, 100)
+		h.replicate()
+		h.loop.Advance(2 * maxTransitTime)
+		require.ElementsMatch(t, slices.Repeat(codeRecorder{wire.ErrorCode_QUEUED}, expectedReportCount), *codes, "after %v", idleTime)
+	}
+}

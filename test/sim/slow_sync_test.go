@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 const (
@@ -101,4 +103,24 @@ func TestFailoverBesideASlowVoterTakesFewSyncs(t *testing.T) {
 			s.requireCommits(t, maxWritesPerCall*writeLatency)
 		})
 	}
+}
+
+func TestCommitFollowsAFailoverWithinAMinuteAtSyncsOfThreeSeconds(t *testing.T) {
+	const writeLatency = syncsPerLogWrite * 3 * time.Second
+	s := startContentionCluster(t)
+	for _, m := range s.machines {
+		m.syncDelay = writeLatency
+	}
+	s.findMachine(s.network.observer.groups[keyspace.MetadataGroup].getLeaderAddress()).killProcess()
+	call, killedAt := &contender{client: s.startClientWithShare(neverDelegate)}, s.scheduler.Now()
+	for keyIndex := range 6 {
+		call.keys = append(call.keys, fmt.Append(nil, keyIndex))
+	}
+	call.runCall(func() {})
+	require.True(t, s.scheduler.AdvanceUntil(maxWritesPerCall*writeLatency, func() bool { return call.commitCount == 1 }))
+	var violation error
+	if delay := s.scheduler.Now() - killedAt; delay > recoveryTimeout {
+		violation = fmt.Errorf("the first commit took %v, expected at most %v", delay, recoveryTimeout)
+	}
+	knownbug.Expect(t, violation)
 }
