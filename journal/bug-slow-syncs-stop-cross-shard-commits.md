@@ -21,6 +21,11 @@ No timeout is longer: a quorum that hangs after fast entries still fails its req
 **Cost.** A leader with an entry in flight has a timer of 0.5 s. The first slow entry of a node may still cost an attempt. A quorum that hangs after a slow entry holds its requests for up to a minute longer.
 A commit still takes 12 to 16 syncs under load, 17 to 25 s at 1.5 s, so such disks need a longer `--timeout` than the default.
 
-**What remains.** A node that passes for slow still transfers its leaderships, even if all disks are as slow or the quorum needs its own. At 1.5 s, that stops those shards for 10 to 25 s.
+**Second cause.** Among equally slow disks, a node passed for slow and transferred its leaderships, which stopped those shards for about 20 s. The reference of package health covers 2 s, so a peer
+in its third second of a sync contributed 2.2 s, although its previous sync had taken 3 to 6. A sync in progress now also contributes the duration of the one just before it.
+That only raises the reference, and only until the sync ends. In three runs of the tester's load, 70 of 70 transactions then committed within 45 s, against 9 of 13 in one run before.
+
+**What remains.** A node that is slower than its peers transfers its leaderships even if the quorum needs its disk. At 1.5 s, that stops those shards for about 15 s, once. Beside a stopped node, 11 of 13 transactions committed within 45 s before the second fix, and 16 of 16 after it.
 
 **Tests.** `TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout`, whose six cases failed before, `TestRequestsAreKeptAliveForTwiceTheLatencyOfASlowEntry` and `TestSlowEntryOfAnotherShardKeepsRequestsAliveOnlyWhileItIsRecent`.
+`TestSyncsThatOutlastTheWindowAreComparedWhole` covers the second cause.

@@ -71,6 +71,10 @@ func (m *LoopMeter) RecordTick(dueAt time.Duration, leaderCount int) {
 	m.leaderCount, m.oldestSyncAge = leaderCount, oldestSyncAge
 	for scale := range timescaleCount {
 		m.delays[scale] = nodeDelays{cpu: m.ticks[scale].summarize(now), disk: m.syncs[scale].summarize(now), queueing: m.queueing[scale].summarize(now)}
+		if len(m.syncStarts) > 0 && m.syncStarts[0] < m.lastSyncEnd+m.lastSyncDuration {
+			// The window may be shorter than a sync. An equally slow peer whose sync began earlier would then pass for slow.
+			m.delays[scale].disk.peak = max(m.delays[scale].disk.peak, m.lastSyncDuration)
+		}
 		if m.bulkLoads[scale].summarize(now).peak > 0 {
 			m.delays[scale].allowance = bulkLoadDelay
 		}

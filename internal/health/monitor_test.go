@@ -202,3 +202,17 @@ func TestLeaderInCooldownIsSlowOnlyAtALongerDelay(t *testing.T) {
 		require.Equal(t, step.expected, nodes[1].GetCondition(0), "sync delay %v", step.syncDelay)
 	}
 }
+
+// A record takes one or two of the log's groups, so equal disks differ by up to speedFactor.
+func TestSyncsThatOutlastTheWindowAreComparedWhole(t *testing.T) {
+	scheduler, nodes := startNodes()
+	for _, node := range nodes {
+		node.syncDelay = 3500 * time.Millisecond
+	}
+	scheduler.Advance(time.Minute)
+	nodes[0].syncDelay = 6 * time.Second
+	for range 1000 {
+		scheduler.Advance(testInterval)
+		require.Equal(t, normal, nodes[0].GetCondition(0), "at %v", scheduler.Now())
+	}
+}
