@@ -94,8 +94,14 @@ func HasRoomFor(space *wire.DiskSpace, size int64) bool {
 
 // ProjectHeadroom returns the free bytes that space has above its reserve after it stores size more bytes.
 func ProjectHeadroom(space *wire.DiskSpace, size int64) int64 {
+	projected := ProjectSpace(space, size)
+	return projected.FreeBytes - projected.ReserveBytes
+}
+
+// ProjectSpace returns the free bytes and the reserve of space after it stores size more bytes.
+func ProjectSpace(space *wire.DiskSpace, size int64) *wire.DiskSpace {
 	reserve := space.GetReserveBytes()
-	return GetFreeBytes(space) - size - reserve - min(size/4, max(maxReserve-reserve, 0))
+	return &wire.DiskSpace{FreeBytes: GetFreeBytes(space) - size, ReserveBytes: reserve + min(size/4, max(maxReserve-reserve, 0))}
 }
 
 // HasRoomForLog reports whether the log can take size more bytes without a write that waits for space.

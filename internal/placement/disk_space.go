@@ -35,17 +35,17 @@ func (l *layout) setShardSizes(storedBytes []int64) {
 	meanSize := l.estimateShardSize()
 	for _, shard := range l.groups[1:] {
 		shard.addCounts(-1)
-		if shard.size = meanSize; int(shard.id) < len(storedBytes) {
-			shard.size = max(meanSize, storedBytes[shard.id])
+		if shard.storedBytes = meanSize; int(shard.id) < len(storedBytes) && storedBytes[shard.id] > 0 {
+			shard.storedBytes = storedBytes[shard.id]
 		}
+		shard.size = max(meanSize, shard.storedBytes)
 		shard.addCounts(+1)
 	}
 }
 
 // hasRoomFor reports whether candidate stays above its disk reserve with a replica of g in place of excluded, which may be nil.
 // Below it, all shards of candidate would refuse new data. It keeps a margin for its log, or as much as the fullest remaining
-// member above its reserve has. The copy has priority only if g and all shards of candidate refuse new data anyway, and
-// candidate gets no more replicas than the full member has: that member may be below its reserve only until its log is released.
+// member above its reserve has.
 func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 	if g.size == 0 {
 		return true
@@ -57,17 +57,28 @@ func (l *layout) hasRoomFor(g *group, candidate, excluded *node) bool {
 		case member == excluded:
 		case !member.isBelowReserve():
 			margin = min(margin, diskspace.ProjectHeadroom(member.disk, 0))
-		case candidate.writableShardCount == 0 && candidate.replicaCount < member.replicaCount:
+		case g.mayUseReserve(candidate, member):
 			return true
 		}
 	}
 	return diskspace.ProjectHeadroom(candidate.disk, size) >= margin
 }
 
+// mayUseReserve reports whether a copy of g may take candidate below its reserve, as fullMember is. Only a repair may:
+// balancing would merely make another node the full one. All shards of candidate must refuse new data anyway, and it gets
+// no more replicas than fullMember has, which may be below its reserve only until its log is released.
+//
+// That count bounds no bytes if shards or disks differ, so candidate must also stay above diskspace.Critical.
+// These shards do not grow, so their storedBytes suffice. The mean would keep small ones from a node of equal size.
+func (g *group) mayUseReserve(candidate, fullMember *node) bool {
+	return g.needsRepair() && candidate.writableShardCount == 0 && candidate.replicaCount < fullMember.replicaCount &&
+		diskspace.GetLevel(diskspace.ProjectSpace(candidate.disk, candidate.incomingStoredBytes+g.storedBytes)) < diskspace.Critical
+}
+
 // countRepairBytes sets repairBytes and each ownRepairBytes.
 func (l *layout) countRepairBytes() {
 	for _, shard := range l.groups[1:] {
-		if shard.hasDownOrLeavingMember() || len(shard.members) < shardReplicaCount {
+		if shard.needsRepair() {
 			l.repairBytes += shard.size
 			for _, member := range shard.members {
 				member.ownRepairBytes += shard.size

@@ -49,6 +49,12 @@ func (c *diskCluster) measureDisk(nodeID uint32) *wire.DiskSpace {
 func (c *diskCluster) observeCluster() Observation {
 	observation := observeSettled(c.clusterMap, c.health)
 	observation.GetDisk, observation.StoredBytes = c.measureDisk, c.shardSizes
+	observation.GetHealth = func(nodeID uint32) Health {
+		if diskspace.GetLevel(c.measureDisk(nodeID)) >= diskspace.Full {
+			return DiskFull
+		}
+		return c.health[nodeID]
+	}
 	for _, assigned := range c.clusterMap.Groups {
 		var replicas []*wire.ReplicaStatus
 		for _, nodeID := range assigned.NodeIds {
@@ -64,15 +70,23 @@ func (c *diskCluster) observeCluster() Observation {
 // completeMoves rebalances until no move is left, and requires that each node stays above its reserve.
 func (c *diskCluster) completeMoves(t *testing.T) {
 	t.Helper()
+	c.runMoves(t, func() {
+		for _, node := range c.clusterMap.Nodes {
+			require.Less(t, diskspace.GetLevel(c.measureDisk(node.Id)), diskspace.Full, "node %d", node.Id)
+		}
+	})
+}
+
+// runMoves rebalances until no move is left, and calls checkRound after each round.
+func (c *diskCluster) runMoves(t *testing.T, checkRound func()) {
+	t.Helper()
 	for range 1000 {
 		next := Rebalance(c.clusterMap, c.observeCluster(), testMaxMoves)
 		if next == nil {
 			return
 		}
 		c.clusterMap = next
-		for _, node := range next.Nodes {
-			require.Less(t, diskspace.GetLevel(c.measureDisk(node.Id)), diskspace.Full, "node %d", node.Id)
-		}
+		checkRound()
 	}
 	require.FailNow(t, "rebalancing does not end")
 }

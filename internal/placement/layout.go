@@ -34,6 +34,7 @@ type node struct {
 	replicaCount, leaderCount int
 	incomingCount             int             // The part of replicaCount that disk does not include yet.
 	incomingBytes             int64           // The size of those replicas.
+	incomingStoredBytes       int64           // Their storedBytes.
 	writableShardCount        int             // The part of replicaCount whose shards have no member below its disk reserve.
 	ownRepairBytes            int64           // The part of layout.repairBytes whose shards have this node as a member.
 	disk                      *wire.DiskSpace // nil unless the node is live and its disk has a limit.
@@ -44,6 +45,7 @@ type group struct {
 	members        []*node  // The first is the preferred leader.
 	storingNodeIDs []uint32 // The result of listStoringNodes.
 	size           int64    // The bytes that a new replica needs. It is 0 for the metadata group, and if no size is known.
+	storedBytes    int64    // The last measurement, which may be below size. It equals size if there is none.
 }
 
 func newLayout(clusterMap *wire.ClusterMap, observation Observation) *layout {
@@ -164,6 +166,11 @@ func (g *group) hasDownOrLeavingMember() bool {
 	return slices.ContainsFunc(g.members, func(member *node) bool { return !member.isLive || member.isLeaving })
 }
 
+// needsRepair reports whether the shard g lacks a replica on a live, active node.
+func (g *group) needsRepair() bool {
+	return g.hasDownOrLeavingMember() || len(g.members) < shardReplicaCount
+}
+
 // setMembers replaces the members of g and updates the counts.
 func (g *group) setMembers(members []*node) {
 	g.addCounts(-1)
@@ -187,6 +194,7 @@ func (g *group) addCounts(delta int) {
 		if !slices.Contains(g.storingNodeIDs, member.id) {
 			member.incomingCount += delta
 			member.incomingBytes += int64(delta) * g.size
+			member.incomingStoredBytes += int64(delta) * g.storedBytes
 		}
 	}
 }
