@@ -13,3 +13,9 @@
 **Cost.** A shard that c4ec086 has placed in one of two zones stays there until the finalization. If the nodes change between the upgrade and the finalization, the old `status` can still wait for a move that the new nodes refuse. The new one is right.
 
 **Tests.** `TestTwoZonesAreSeparatedOnlyFromVersion5` failed without the fix. `TestBalancingEmptiesNoZoneBeforeVersion5` covers the rejected design.
+
+## Beside a full node
+
+**Found by** an independent tester (a model) of the recent fixes. c4ec086 balances no group that has a member below its disk reserve. While it led the metadata group, the new `status` waited for such moves and was never ready.
+Under such a leader, they no longer count as pending, and `status` advises its upgrade. Gating the moves on version 5 was rejected, since they end a full disk.
+`TestMoveBesideAFullNodeIsPendingOnlyUnderAnUpgradedLeader` failed without the fix.

@@ -1,6 +1,9 @@
 package clusterstatus
 
 import (
+	"fmt"
+
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/diskspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
@@ -41,11 +44,47 @@ func checkBalance(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	}
 	// All groups are ready, so a node that is down has no replica: the leader has replaced it, or will do the same moves then.
 	observation := ObserveCluster(status)
+	if !hasPendingMove(clusterMap, observation) {
+		return
+	}
+	if leader := findOutdatedMetadataLeader(status); leader != nil && !hasPendingMove(clusterMap, excludeFullNodes(observation)) {
+		status.Problems = append(status.Problems, &wire.Problem{
+			Description: "the release of the metadata leader moves no replica of a shard with a full disk",
+			Action:      fmt.Sprintf("upgrade node %d at %s", leader.Id, leader.Address),
+		})
+		return
+	}
+	status.Ready = false
+	status.Problems = append(status.Problems, &wire.Problem{Description: "replicas have yet to be moved between the nodes", Action: "wait"})
+}
+
+func hasPendingMove(clusterMap *wire.ClusterMap, observation placement.Observation) bool {
 	for group, assigned := range placement.Rebalance(clusterMap, observation, 1).GetGroups() {
 		if !placement.IsSettled(assigned.NodeIds, observation.Leaders[group]) {
-			status.Ready = false
-			status.Problems = append(status.Problems, &wire.Problem{Description: "replicas have yet to be moved between the nodes", Action: "wait"})
-			return
+			return true
 		}
 	}
+	return false
+}
+
+// findOutdatedMetadataLeader returns the node that leads the metadata group if its release precedes version 5, or nil.
+func findOutdatedMetadataLeader(status *wire.ClusterStatus) *wire.NodeStatus {
+	for _, node := range status.Nodes {
+		if node.Id == status.Metadata.LeaderNodeId && node.Version != nil && node.Version.Latest < clusterversion.Version5 {
+			return node
+		}
+	}
+	return nil
+}
+
+// excludeFullNodes returns observation as a release before version 5 balances it: a full node pins its groups, like a suspect one.
+func excludeFullNodes(observation placement.Observation) placement.Observation {
+	getHealth := observation.GetHealth
+	observation.GetHealth = func(nodeID uint32) placement.Health {
+		if health := getHealth(nodeID); health != placement.DiskFull {
+			return health
+		}
+		return placement.Suspect
+	}
+	return observation
 }
