@@ -21,3 +21,15 @@ The same command at 30a33292, again in three alternating runs:
 | 30a33292 | 23,524, 24,312, 24,982 | 19.2, 18.8, 18.3 | 4,505, 4,629, 4,789 |
 
 The median is 17% lower. The difference from the 21% above is within the variation of c4ec086. The directories are 41% larger; the share of the ballast in that was not measured.
+
+## After the third series
+
+The same command at c5358b0c, which [syncs the extent](bug-truncated-log-of-a-confirmed-survivor.md) before each acknowledgement and locks the primary first:
+
+| build | txn/s | p50, ms | p99, ms | server CPU per txn, µs | data directories, MiB |
+| --- | --- | --- | --- | --- | --- |
+| c4ec086 | 22,852, 21,816, 26,222 | 10.0, 10.7, 8.7 | 20.9, 19.7, 18.2 | 413, 410, 363 | 2,391, 2,309, 2,784 |
+| c5358b0c | 12,240, 13,092, 16,470 | 19.7, 18.4, 13.5 | 34.0, 31.7, 32.1 | 712, 695, 557 | 2,358, 2,548, 3,109 |
+
+The median is 43% lower. Both builds varied more than before, and c4ec086 was slower too. On 3 or 4 busy CPUs, each of the two changes had seemed to cost at most 5%; their shares in this result were not measured.
+Both stay: the first prevents a silent loss, and the second keeps an outage of one shard from locking the keys of others.
