@@ -78,6 +78,7 @@ func (l *leader) tick() {
 	}
 	l.config.Loop.After(l.config.Settings.ReportInterval, l.tick)
 	l.proposeRetention()
+	l.advanceOracleFloor()
 	l.editProposal().Downtimes = l.listDowntimes()
 	l.probeUnresponsiveNodes()
 	l.advanceClusterVersion()

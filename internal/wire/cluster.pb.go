@@ -929,7 +929,7 @@ type ClusterMap struct {
 	// 1 if the cluster has one node and refuses others, and otherwise 3. It never changes once it is set.
 	// A map of data format 1 has 0 until its next metadata leader sets it.
 	ReplicationFactor uint32 `protobuf:"varint,5,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
-	// Above every timestamp of earlier generations. Once the metadata group has committed the map, no timestamp of this one is lower.
+	// Above every timestamp of earlier generations. Once the metadata group has committed the map, no later timestamp is lower. It follows the oracle in large steps.
 	OracleFloor uint64 `protobuf:"varint,11,opt,name=oracle_floor,json=oracleFloor,proto3" json:"oracle_floor,omitempty"`
 	// Rises with each recovery. See package generation.
 	Generation      uint64           `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`

@@ -1,0 +1,23 @@
+# `recover` moved the oracle of a long-running cluster backward
+
+**Found by** an independent tester (a model) of the fixes, in [a change that was then reverted](bug-recover-keeps-an-unreadable-metadata-group.md). Two older paths had the same cause.
+
+**Symptom.** After the loss of all replicas of the metadata group, the oracle restarted at 3 to 5 x 2^50 above the floor of the last recovery, whatever it had issued. In a cluster past that, reads miss acknowledged commits.
+With a stale replica, the additional skip for recoveries that only lost nodes know had no effect, so two recoveries issued the same timestamps.
+
+**Cause.** `NewPlan` and `skipLostAllocations` add their skips to `ClusterMap.OracleFloor`, which changed only in a recovery. An ordinary recovery was unaffected, because `beginGeneration` also skips from the log's limit.
+
+**Fix.** The metadata leader raises the floor to the oracle's position whenever it lags by 2^47 (`advanceOracleFloor`), also at the start of its term. The age of the cluster then drops out of the bound.
+
+**Safety.** No leader issues a timestamp below that position. A settlement reads the floor right after a recovery has set it, 2^47 before the next change.
+The previous release uses the field in the same ways, so the change needs no cluster version.
+
+**Cost.** One change of the map per 550 billion timestamps.
+
+**Limits.** These have no test.
+
+- The skip is an allowance and no proof: the oracle must have advanced by less than about 2.9 x 2^50 since the survivors' newest map, which is 145 days at a million timestamps per second.
+- The floor does not advance while the previous release leads the group.
+- Two recoveries that share no survivor [can overlap](bug-timestamps-reused-after-recover.md), now also if only the first one's map has the latest floor.
+
+**Tests.** `TestOracleOfAnOldClusterRepeatsNoTimestampAfterTheLossOfAllMetadataReplicas` and `TestOracleOfAnOldClusterSkipsARecoveryThatOnlyLostNodesKnow` both failed with a lower timestamp.
