@@ -1,39 +1,37 @@
-# A failed copy to a second voter blocked `recover`
+# A copy to a second voter blocked `recover`, or hid damage
 
-**Found by** the author (a model) of [the second voter](bug-only-voter-needs-recover.md), as its gaps. They were regressions.
+These were regressions of [the second voter](bug-only-voter-needs-recover.md), which no release had. It is undone.
 
-**Symptom.** A shard whose copy found damage stayed closed. If the copy of the metadata group found damage, or a recipient died or filled its disk, the command waited until it was interrupted, with all shards closed.
-A slow link kept them closed for as long as 1 GiB took.
+**Found by** its author (a model), and after two repairs by an independent tester (a model) of those.
 
-**Cause.** The copy is optional, but a group of two voters commits nothing without it, and the plan could not be changed after the start.
+**Cause.** The copy is optional, but a group of two voters commits nothing without it, and no shard reopens until all groups have committed.
+
+| commit | attempt | failure |
+| --- | --- | --- |
+| 50d21681 | Add an empty voter, for up to 1 GiB of checkpoints per node. | Damage, a dead recipient, a full disk or a slow link kept all shards closed. |
+| c0f5d89f | Detect damage during the copy. | It missed the other three causes. |
+| ec73a4d1 | After 30 s, start a fallback: another generation without empty voters. | The two below. |
+
+1. **No bound.** A copy is a checkpoint and the log since, and the budget counted only the first. A log of 110 MB filled the recipient's disk. Once the recipient had the checkpoint, the fallback kept it
+   as a voter, so on a slow link too, all shards stayed closed until the command's timeout.
+2. **A false success.** The fallback ignored damage that the copy had found. The command printed "no acknowledged write is lost", with a third of the keys unreadable and the only good copy on a lost node.
 
 ## Fix
 
-If the seal still waits for such a group after 30 s, the command starts a fallback: another run, which adds no voter. A finished copy has data by then, and stays a voter.
-That is a repeated command, with its own inspection, freeze and verdict, so no rule of Raft changes. It retires no node, keeps a confirmation only for a process that has not restarted,
-and refuses to make another shard lossy, because the operator's flags predate any later failure. Damage that only the copy has found does not count against its shard, which would have reopened without the copy.
+The second voter and the fallback are removed. The old bug is an outage that needs another fault and ends with another command. A third repair would have had to drop a voter that has data,
+which needs a new argument that it has acknowledged nothing that the source lacks, and would still have closed all shards for 30 s. It was not attempted.
 
-The fallback needs every survivor. If it cannot start, the command reopens the shards that have a leader, and names the cause. A takeover reopens the others when the node returns, if that loses nothing.
-If the metadata group has no leader, nothing can serve, and the command fails with the node to start or to add to `--lost`.
+Two parts stay. The check of c0f5d89f also covers a lagging voter that needs a snapshot from a damaged source. `buildStoredMap` of ec73a4d1 fixes another bug.
 
-| option | verdict |
-| --- | --- |
-| A detector for each cause. | The first version had one for damage, and missed three causes. One timeout covers all, and bounds the outage. |
-| Let the leader drop the empty voter. | A restored copy of the leader could do that too, after the group has grown. |
-| Add a learner, and wait for its promotion. | A restart during the wait is the original bug. |
-| Verify the source before the start. | It foresees no failure of the recipient. |
+**Cost.** A single voter that restarts needs another `recover` again.
 
-**The first attempt failed for damage.** Beside a second voter, the source closed its state machine, and its replay as the only voter needed the damaged table. It now keeps the machine open until it applies
-an entry of an elected leader, before which it serves nothing.
+**Tests.** `TestRecoverWaitsForNoCopyToAnEmptyNode` failed before, for a blocked snapshot and a blocked log. `TestRecoverNamesTheDamageThatItsSnapshotFinds` fails without the check of c0f5d89f.
+The tester's scripts for the full disk and the slow link pass, in one run each.
 
-## Review of the empty voter
+## Open: damage that nothing has read
 
-It elects no stale leader. A group commits nothing in the generation without it, so it has every such commit, and until then the source's log is the plan's. A copy of the source from before the start has an earlier generation.
-The next plan ignores a replica without data, and takes one with an unfinished rebuild for stale. A snapshot that names the voter contains the source's whole log.
+The tester's script for the second failure still fails. The command now ends before anything has read the damaged table, as it did before the second voter, so it reports no loss.
+`status` shows the damage once the new learner's snapshot finds it, and wrongly advises waiting for an intact replica. `TestRecoverReportsNoSuccessBesideUnreadDamage` is an expected failure.
 
-## Cost and limits
-
-A failed copy keeps all shards closed for 30 s. A source that restarts before the fallback replays its log, and its shard stays closed if that needs the damage.
-A voter of a group of two that dies after the seal still blocks the command, as it did before there were empty voters.
-
-**Tests.** `TestDamageThatACopyFindsKeepsNoShardClosed` replaces a test that expected the closed shard. It failed before, as did the tests in `internal/node/failed_copy_test.go`.
+**Left to try.** Before the freeze, have each group's source run `Engine.VerifySpace` if no second current replica survives, and wait for it in the inspection.
+The existing verdict for known damage then applies. It needs a field in the protocol, and delays the command by one read of those shards.

@@ -1,4 +1,4 @@
-# A single voter needs another `recover` after a restart or a pause (narrowed)
+# A single voter needs another `recover` after a restart or a pause (open, attempt undone)
 
 **Found by** the simulator, and on real processes in the [last check of the previous release](check-after-the-last-fixes.md).
 
@@ -16,7 +16,7 @@ which the fault model allows. V's disk and messages are the same in both, so if 
 | Never replace V's first learner without its consent. | A learner that dies keeps the group on one disk until another `recover`. |
 | Ask the metadata group, as a reviewer (a model) proposed. | It can show that the group has not grown, but not that V still has the writes that it acknowledged alone. V would serve a copy from its time as the only voter, unless a marker survives. After the loss of two nodes of three, V is also the metadata group's only voter. |
 | Trust V unless a marker shows a stale disk, as a cluster of one node does. | That turns this outage into that cluster's silent loss, and V could also fork a group that has grown. |
-| Make an empty survivor a second voter. | Chosen, for copies of bounded size. It cannot help a sole survivor. |
+| Make an empty survivor a second voter. | Tried for copies of bounded size, and undone. It cannot help a sole survivor. |
 | Trust V after a restart of under 2 s, if its restart marker has a recent boot time and matches its log. | See below. |
 
 The others were compared by reasoning. `TestCopyOfTheOnlySurvivingNodeServesNothing` has the run that a witness would get wrong.
@@ -26,31 +26,27 @@ The restored process would have lost its trust at their first message, which sho
 theirs, so Y can follow it and take its own committed entries for lost state. Today that restart ends V's trust. The marker would also help no reboot, pause or longer restart, and
 `TestDeadNodeReturnsAfterRecover` fails at a power loss, which erases it.
 
+## The attempt that was undone
+
+50d21681 added a voter without data to each group that would have one, up to 1 GiB per node. The group committed nothing until that voter had its copy, so it never acknowledged
+a write on one disk, and the ordinary rule for two voters elected it after a restart. On real processes, a pause of 3 s directly after the command stopped the cluster without it, and not with it.
+
+No shard reopens until all have committed, so every failure of a copy became an outage of the cluster. c0f5d89f and ec73a4d1 repaired some of those, and a tester found
+[more, which were worse than this bug](bug-failed-copy-blocks-recover.md).
+
 ## What was fixed
-
-From cluster version 5 on, the plan adds a voter without data to each group that would have one. The group commits nothing until that voter has its snapshot, so it never acknowledges
-a write on one disk. After a restart, the ordinary rule for two voters applies, one of which may be empty. No rule of trust or election has changed.
-
-The recipient is an active node without data of the group, preferably one that the map already names. A damaged source, a blocked node or a disk without room gets no such copy, because the recovery would never end.
-
-**Cost.** No shard reopens until all have committed, so the cluster stays closed during these copies. Each node therefore sends and receives at most 1 GiB, the metadata group first.
-Without a bound, the fix would replace a possible outage during a long copy with a certain one. If the recipient dies before a third replica exists, the group needs `recover`, as any group of two does.
-
-The bound counts checkpoints, and not the log since. On real processes with 225 MB of values, one run each, the command took 0.9 s instead of 0.3 s. A pause of 3 s directly after it stopped the cluster before the fix, and not with it.
-
-A copy that fails or takes over 30 s [is abandoned](bug-failed-copy-blocks-recover.md), and leaves its group one voter.
 
 `status` recognizes the single voter beside recovering learners, and prints the command with `--confirm-current`. `TestSingleVoterBesideARecoveringLearnerNeedsARecovery` failed before.
 
 ## What remains
 
-A group keeps one voter if only one initialized node survives, beyond the bound, or in the cases above. For a sole survivor, the two runs above prove that it can either serve alone or resume by itself, but not both.
-A wiped node that has yet to join when the command runs is no recipient. `TestDeadNodeReturnsAfterRecover` meets that in 4 of 400 seeds, and needed a second `recover` in 4 before the fix too.
+A group with one surviving replica has one voter. For a sole survivor, the two runs above prove that it can either serve alone or resume by itself, but not both.
+If the voter restarts during the command, the command waits until its timeout.
 
-**Tests.** `TestOnlySurvivingReplicaResumesAfterARestartBesideAnotherNode`, `TestCopyOfTheOnlySurvivingReplicaLosesNoLaterWrite` and `TestRecoverBesideAnEmptyNodeOutlastsARestart` failed before.
-`TestDeadNodeReturnsAfterRecover` tolerates a second `recover` only if the wiped node had yet to join. `TestOnlyVoterResumesAfterARestart`, with a sole survivor, is an expected failure.
+**Tests.** `TestOnlyVoterResumesAfterARestart`, `TestOnlySurvivingReplicaResumesAfterARestartBesideAnotherNode`, `TestGroupWithoutAnyReplicaResumesAfterARestart` and `TestRecoverBesideAnEmptyNodeOutlastsARestart`
+are expected failures. `TestDeadNodeReturnsAfterRecover` tolerates a second `recover` for a single voter.
 
 ## Verdict of an independent reviewer (a model)
 
 **A sole survivor: a trade-off.** The two runs hold, and the only way around them is to keep its shards closed until a second node has a copy, which would break the promise that one node serves after `recover`.
-**The other cases have a fix left,** since the proof does not cover them: reopen each shard when its own copy ends, which needs neither bound, and let the command register an empty node that has yet to join.
+**The other cases have a fix left,** since the proof does not cover them: reopen each shard when its own copy ends, which needs no bound on size or time, and let the command register an empty node that has yet to join.

@@ -31,8 +31,6 @@ type GroupPlan struct {
 	Intact []Replica
 	// SnapshotRecipients holds the voters that lack an entry which the source has truncated.
 	SnapshotRecipients []Replica
-	// HasEmptyVoter means that the second of two voters has no data. See second_voter.go.
-	HasEmptyVoter bool
 	// RolledBackNodeIDs holds the nodes of the members whose logs end before an entry that all members have acknowledged.
 	RolledBackNodeIDs []uint32
 }
@@ -66,7 +64,7 @@ func PlanGroup(replicas []Replica) GroupPlan {
 	return plan
 }
 
-// needsSnapshot reports whether the voters have no majority until the source has sent a snapshot to one that has data.
+// needsSnapshot reports whether the voters have no majority until the source has sent a snapshot.
 func (p GroupPlan) needsSnapshot() bool {
 	return 2*len(p.SnapshotRecipients) >= len(p.Restart.Voters)
 }

@@ -21,10 +21,6 @@ type Survivor struct {
 	NodeID     uint32
 	ClusterMap *wire.ClusterMap // The node's own.
 	Replicas   []Replica
-	// CopyBudgetBytes is the size of the snapshots that the node may send and receive for second voters.
-	CopyBudgetBytes int64
-	// KeepsMetadata forbids planReplacement. A fallback follows a generation in which the metadata group may have served.
-	KeepsMetadata bool
 }
 
 // Plan is the start of a generation.
@@ -58,8 +54,7 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 		}
 	}
 	plan, lossyShards, servedMap := &Plan{ClusterMap: next}, next.PendingRecovery.GetLossyShards(), findLastServedMap(newest, survivors)
-	mayReplaceMetadata := clusterversion.GetActive(next) >= clusterversion.Version5 &&
-		!slices.ContainsFunc(survivors, func(survivor Survivor) bool { return survivor.KeepsMetadata })
+	mayReplaceMetadata := clusterversion.GetActive(next) >= clusterversion.Version5
 	for index, replicas := range replicasByGroup {
 		group := keyspace.GroupID(index)
 		groupPlan := planEmptyGroup(group, keyspace.MakeReplicaID(0, survivorIDs[index%len(survivorIDs)]))
@@ -68,7 +63,7 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 		}
 		// The replicas had a quorum, and so could combine their copies. Without one, they get a generation in which to try that first.
 		if group == keyspace.MetadataGroup && mayReplaceMetadata && groupPlan.IsLossless && !groupPlan.HasReadableCopy {
-			groupPlan, replicasByGroup[index] = planReplacement(groupPlan.Source, replicas), nil // A second voter may replace one of replicas too.
+			groupPlan = planReplacement(groupPlan.Source, replicas)
 		}
 		switch isLossy := !groupPlan.IsLossless || !groupPlan.coversGeneration(servedMap); {
 		case group == keyspace.MetadataGroup: // It holds no data of applications, and continues from the nodes' maps and the shards' records.
@@ -82,11 +77,6 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 			plan.UnreadableShards = append(plan.UnreadableShards, group)
 		}
 		plan.Groups = append(plan.Groups, groupPlan)
-	}
-	if clusterversion.GetActive(next) >= clusterversion.Version5 { // An earlier release forgets an unfinished copy at a restart.
-		plan.addSecondVoters(survivors, replicasByGroup)
-	}
-	for group, groupPlan := range plan.Groups {
 		next.Groups[group] = placeGroup(next.Groups[group].NodeIds, groupPlan.Restart, survivorIDs)
 	}
 	slices.Sort(lossyShards)
@@ -138,12 +128,12 @@ func (p *Plan) ListRestarts(nodeID uint32) (restarts []*wire.GroupRestart) {
 	return restarts
 }
 
-// placeGroup returns at most as many nodes as previous has, or two: the source's, those of the other voters, and then the other survivors
-// in previous. They keep their order, and so the preferred leader.
+// placeGroup returns at most as many nodes as previous has: the source's, those of the other voters, and then the other survivors in previous.
+// They keep their order, and so the preferred leader.
 func placeGroup(previous []uint32, restart *wire.GroupRestart, survivorIDs []uint32) *wire.Placement {
 	var nodeIDs []uint32
 	for _, nodeID := range slices.Concat([]uint32{keyspace.GetNodeID(restart.SourceReplicaId)}, keyspace.ListNodeIDs(restart.Voters), previous) {
-		if len(nodeIDs) < max(len(previous), 2) && slices.Contains(survivorIDs, nodeID) && !slices.Contains(nodeIDs, nodeID) {
+		if len(nodeIDs) < len(previous) && slices.Contains(survivorIDs, nodeID) && !slices.Contains(nodeIDs, nodeID) {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}

@@ -127,35 +127,3 @@ func TestLostNodesCountForTheReplicationFactor(t *testing.T) {
 	clusterMap.ReplicationFactor = 0
 	require.EqualValues(t, 3, NewPlan(clusterMap, 1, []uint32{2}, []Survivor{{NodeID: 1, ClusterMap: clusterMap}}).ClusterMap.ReplicationFactor)
 }
-
-func TestSecondVoterNeedsABudgetAndAnUndamagedSource(t *testing.T) {
-	type scenario struct {
-		modify          func(clusterMap *wire.ClusterMap, survivors []Survivor)
-		expectedNodeIDs []uint32
-	}
-	for name, s := range map[string]scenario{
-		"assigned node":      {func(*wire.ClusterMap, []Survivor) {}, []uint32{1, 2}},
-		"full recipient":     {func(_ *wire.ClusterMap, survivors []Survivor) { survivors[1].CopyBudgetBytes = 99 }, []uint32{1, 4}},
-		"draining recipient": {func(clusterMap *wire.ClusterMap, _ []Survivor) { clusterMap.Nodes[1].State = wire.NodeState_DRAINING }, []uint32{1, 4}},
-		"recipient with a removed replica": {func(_ *wire.ClusterMap, survivors []Survivor) {
-			survivors[1].Replicas = []Replica{newLog(keyspace.MakeReplicaID(1, 2), 1, 1)}
-		}, []uint32{1, 4}},
-		"map of one replica": {func(clusterMap *wire.ClusterMap, _ []Survivor) { clusterMap.Groups[1].NodeIds = []uint32{1} }, []uint32{1, 4}},
-		"large shard":        {func(_ *wire.ClusterMap, survivors []Survivor) { survivors[0].Replicas[0].SnapshotBytes = 1001 }, []uint32{1}},
-		"damaged source":     {func(_ *wire.ClusterMap, survivors []Survivor) { survivors[0].Replicas[0].IsDamaged = true }, []uint32{1}},
-		"cluster version 4":  {func(clusterMap *wire.ClusterMap, _ []Survivor) { clusterMap.ClusterVersion = clusterversion.Base }, []uint32{1}},
-	} {
-		clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}, {Address: "d:1"}}, 1)
-		clusterMap.ClusterVersion, clusterMap.Groups[1].NodeIds = clusterversion.Version5, []uint32{1, 2, 3}
-		source := newLog(1, 2, 1, 1)
-		source.SnapshotBytes = 100
-		survivors := []Survivor{
-			{NodeID: 1, ClusterMap: clusterMap, CopyBudgetBytes: 1000, Replicas: []Replica{source}},
-			{NodeID: 2, ClusterMap: clusterMap, CopyBudgetBytes: 1000}, {NodeID: 4, ClusterMap: clusterMap, CopyBudgetBytes: 2000},
-		}
-		s.modify(clusterMap, survivors)
-		plan := NewPlan(clusterMap, 1, []uint32{3}, survivors)
-		require.Equal(t, s.expectedNodeIDs, keyspace.ListNodeIDs(plan.Groups[1].Restart.Voters), name)
-		require.Subset(t, plan.ClusterMap.Groups[1].NodeIds, s.expectedNodeIDs, name)
-	}
-}

@@ -80,18 +80,13 @@ type Run struct {
 	newestMap        *wire.ClusterMap
 	plannedFromMap   *wire.ClusterMap      // The newestMap of the latest makePlan.
 	inspections      map[uint32]inspection // By node ID.
-	damagedShards    []keyspace.GroupID    // See listDamagedShards and handleFallbackResult.
+	damagedShards    []keyspace.GroupID    // See listDamagedShards.
 	survivors        []*wire.Node
 	pendingAddresses []string                // The nodes that have yet to answer the current step.
 	plan             *Plan                   // nil until the start.
 	promise          *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
 	settlement       *settlement.Settlement  // nil until all survivors have started the generation.
-	isSealing        bool                    // The groups have yet to commit in the generation.
-	isCancelled      bool
-
-	parent      *Run  // nil unless this run is a fallback. See fallback.go.
-	fallback    *Run  // nil until the run has tried to abandon its copies.
-	fallbackErr error // Why that has failed.
+	isSealing        bool                    // The settlement is in its first step.
 }
 
 // Recover starts a run, which calls done once. It must be called on config.Loop.
@@ -103,9 +98,6 @@ func Recover(config Config, done func(Result, error)) *Run {
 
 // Cancel ends the run with cause, unless it has ended. The cluster may then need another run.
 func (r *Run) Cancel(cause error) {
-	if r.isCancelled = true; r.fallback != nil {
-		r.fallback.Cancel(cause)
-	}
 	if len(r.pendingAddresses) > 0 {
 		cause = fmt.Errorf("waiting for %s: %w", strings.Join(r.pendingAddresses, ", "), cause)
 	}
@@ -140,7 +132,7 @@ func (r *Run) continueWith(next func()) func(error) {
 
 func (r *Run) checkPlan() {
 	status := r.assembleStatus()
-	r.damagedShards, r.hasFoundOpenShard = r.omitCopiedShards(listDamagedShards(status)), hasOpenShard(status)
+	r.damagedShards, r.hasFoundOpenShard = listDamagedShards(status), hasOpenShard(status)
 	if r.result.IsNeeded = r.isNeeded(status); !r.result.IsNeeded {
 		r.finish(nil)
 		return
@@ -236,7 +228,6 @@ func (r *Run) start(plan *Plan) {
 	}, r.continueWith(func() {
 		r.config.Router.SetClusterMap(stored)
 		r.seal()
-		r.scheduleFallback()
 	}))
 }
 

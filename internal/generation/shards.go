@@ -24,12 +24,11 @@ func listDamagedShards(status *wire.ClusterStatus) (shards []keyspace.GroupID) {
 
 // seal takes the oracle's floor from the first map that the metadata group commits in the generation.
 func (r *Run) seal() {
-	r.isSealing = true
 	r.updateMetadata(new(wire.RecoveryUpdate), r.startSettlement)
 }
 
 func (r *Run) startSettlement() {
-	r.settlement = settlement.New(settlement.Config{
+	r.isSealing, r.settlement = true, settlement.New(settlement.Config{
 		Loop: r.config.Loop, Caller: r.config.Router, ShardCount: len(r.newestMap.Groups) - 1, Generation: r.promise.Generation, OracleFloor: r.newestMap.OracleFloor,
 		AbsentShards: r.damagedShards, LossyShards: r.result.LossyShards, CommittedFloors: r.plan.CommittedFloors,
 		ClusterVersion: clusterversion.GetActive(r.newestMap),
@@ -41,11 +40,9 @@ func (r *Run) startSettlement() {
 }
 
 // scheduleDamageCheck repeats the seal without the shards whose source finds damage while it sends a snapshot that their first commit
-// needs, or cannot commit after a copy has found some. A seal decides nothing and is idempotent,
-// so the run continues as if the inspection had shown that damage.
+// needs. A seal decides nothing and is idempotent, so the run continues as if the inspection had shown that damage.
 func (r *Run) scheduleDamageCheck(current *settlement.Settlement) {
-	fallback := r.fallback
-	isSealing := func() bool { return r.done != nil && r.isSealing && r.settlement == current && r.fallback == fallback }
+	isSealing := func() bool { return r.done != nil && r.isSealing && r.settlement == current }
 	r.config.Loop.After(attemptTimeout, func() {
 		if !isSealing() {
 			return
@@ -54,7 +51,7 @@ func (r *Run) scheduleDamageCheck(current *settlement.Settlement) {
 			listWaitingShards := func() []keyspace.GroupID {
 				return slices.DeleteFunc(current.ListPendingShards(), func(shard keyspace.GroupID) bool {
 					group := r.plan.Groups[shard]
-					return !group.needsSnapshot() && !r.wasCopiedByParent(shard) || keyspace.GetNodeID(group.Restart.SourceReplicaId) != node.Id
+					return !group.needsSnapshot() || keyspace.GetNodeID(group.Restart.SourceReplicaId) != node.Id
 				})
 			}
 			if len(listWaitingShards()) == 0 {
@@ -126,11 +123,7 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 
 func (r *Run) openLosslessShards() {
 	r.settle(r.result.LossyShards, func() {
-		var cause error = &DataLossError{Shards: r.result.LossyShards, UnreadableShards: r.plan.UnreadableShards, AreClosed: true}
-		if r.fallbackErr != nil && len(r.damagedShards) > 0 {
-			cause = fmt.Errorf("%w; closed too: %s, because %w", cause, clusterstatus.NameGroups(r.damagedShards), r.fallbackErr)
-		}
-		r.finishWithClosedShards(cause)
+		r.finishWithClosedShards(&DataLossError{Shards: r.result.LossyShards, UnreadableShards: r.plan.UnreadableShards, AreClosed: true})
 	})
 }
 
@@ -147,14 +140,11 @@ func (r *Run) settle(closed []keyspace.GroupID, next func()) {
 
 func (r *Run) openAllShards() {
 	r.settle(nil, func() {
-		switch names := clusterstatus.NameGroups; {
-		case len(r.damagedShards) == 0:
-			r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, func() { r.finish(nil) })
-		case r.fallbackErr != nil:
-			r.finishWithClosedShards(fmt.Errorf("all shards serve except %s: %w", names(r.damagedShards), r.fallbackErr))
-		default:
-			r.finishWithClosedShards(fmt.Errorf("the other shards serve, but damaged tables keep %s closed; wait until `primakv status` shows a leader there", names(r.damagedShards)))
+		if len(r.damagedShards) > 0 {
+			r.finishWithClosedShards(fmt.Errorf("the other shards serve, but damaged tables keep %s closed; wait until `primakv status` shows a leader there", clusterstatus.NameGroups(r.damagedShards)))
+			return
 		}
+		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, func() { r.finish(nil) })
 	})
 }
 
@@ -172,10 +162,9 @@ func (r *Run) continueAfter(step string, next func()) func(*wire.Error) {
 // updateMetadata repeats update until the metadata group has committed it, and records the resulting map.
 func (r *Run) updateMetadata(update *wire.RecoveryUpdate, next func()) {
 	update.Generation = r.promise.Generation
-	fallback := r.fallback
 	r.config.Router.Call(wrapRequest(&wire.AdminRequest{Body: &wire.AdminRequest_UpdateRecovery{UpdateRecovery: update}}), updateTimeout, func(response *wire.Response) {
 		switch failure := response.Error; {
-		case r.done == nil, r.fallback != fallback: // A fallback has replaced this step.
+		case r.done == nil:
 		case failure == nil:
 			r.newestMap = response.GetAdmin().GetClusterMap()
 			next()

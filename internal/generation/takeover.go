@@ -59,9 +59,9 @@ func (r *Run) scheduleRenewal(processes []*wire.SurvivorProcess) {
 }
 
 // finishWithClosedShards ends with cause a run that all survivors have started, and that leaves shards closed on purpose. After the
-// start, a withdrawal only prevents the takeover. After a failed fallback, a takeover may reopen them once their node returns.
+// start, a withdrawal only prevents the takeover.
 func (r *Run) finishWithClosedShards(cause error) {
-	if !r.allowsTakeover() || r.fallbackErr != nil {
+	if !r.allowsTakeover() {
 		r.finish(cause)
 		return
 	}

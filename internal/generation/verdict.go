@@ -28,11 +28,7 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if clusterversion.GetActive(plan.ClusterMap) >= clusterversion.Version5 {
 		plan.ClusterMap.PendingRecovery.ConfirmedShards = r.listConfirmedShards(plan)
 	}
-	plan.UnreadableShards = r.omitCopiedShards(plan.UnreadableShards)
 	r.result.LossyShards = mergeShards(plan.ClusterMap.PendingRecovery.LossyShards, plan.UnreadableShards)
-	if err := r.checkFallback(); err != nil {
-		return nil, err
-	}
 	if len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
 		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
 	}
@@ -66,12 +62,8 @@ func (r *Run) checkReleases() error {
 func (r *Run) planWithConfirmation(generation uint64, confirmedIDs []uint32) *Plan {
 	var survivors []Survivor
 	for _, node := range r.listInitializedSurvivors() {
-		isConfirmed := slices.Contains(confirmedIDs, node.Id) && !slices.Contains(r.rolledBackNodeIDs, node.Id) && !r.hasRestartedSinceParent(node.Id)
-		survivor := describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, isConfirmed)
-		if survivor.KeepsMetadata = r.parent != nil; r.parent == nil {
-			survivor.CopyBudgetBytes = getCopyBudget(r.inspections[node.Id].Report)
-		}
-		survivors = append(survivors, survivor)
+		isConfirmed := slices.Contains(confirmedIDs, node.Id) && !slices.Contains(r.rolledBackNodeIDs, node.Id)
+		survivors = append(survivors, describeSurvivor(node.Id, r.inspections[node.Id].NodeInspection, isConfirmed))
 	}
 	return NewPlan(r.plannedFromMap, generation, listNodeIDs(r.result.RetiredNodes), survivors)
 }

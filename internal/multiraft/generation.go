@@ -104,9 +104,6 @@ func (r *replica) forceVoters(voters []uint64, term uint64) {
 	r.logger.Warn("restarting the group from this replica's log", "last_index", r.store.lastIndex(), "voter_node_ids", keyspace.ListNodeIDs(voters))
 	configurations := r.listConfigurations()
 	last := configurations[len(configurations)-1]
-	if !slices.ContainsFunc(voters, func(id uint64) bool { return id != r.id && slices.Contains(listMembers(last), id) }) {
-		r.damage.onlyCopyTerm = term
-	}
 	enterJoint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
 	for _, id := range listMembers(last) {
 		if !slices.Contains(voters, id) {

@@ -27,8 +27,6 @@ type damage struct {
 	verifications map[uint32]removalVerification
 	// hasIntactMember means that a member has verified its space and confirmed the removal of this replica.
 	hasIntactMember bool
-	// onlyCopyTerm is the first term of a generation whose other voters have started without data, or 0.
-	onlyCopyTerm uint64
 }
 
 // needsRepair reports whether damage has closed the state machine.
@@ -63,9 +61,6 @@ func (r *replica) tickDamage() {
 		} else if cause != nil {
 			r.checkpointAfterDamage()
 		}
-	case !r.needsRepair() && r.applied.AppliedTerm <= r.damage.onlyCopyTerm && r.damage.onlyCopyTerm != 0:
-		// No peer can repair the replica, and it serves nothing before it applies an entry of a later term. If the recovery makes it
-		// the only voter, it continues from its open state machine, whose replay might need the damaged table.
 	case r.isReplayPending():
 		r.tickReplay()
 	default:

@@ -50,8 +50,8 @@ func TestRestartBesideADeadNodeResumesInTimeUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// Only the snapshot for the second voter reads the damaged table.
-func TestDamageThatACopyFindsKeepsNoShardClosed(t *testing.T) {
+// No read has reached the damaged table of the only surviving replica.
+func TestUnreadDamageOfAnOnlyReplicaKeepsNoShardClosed(t *testing.T) {
 	for _, group := range []keyspace.GroupID{keyspace.MetadataGroup, 1} {
 		t.Run(fmt.Sprint(group), func(t *testing.T) { recoverWithUnreadDamage(t, group) })
 	}

@@ -42,8 +42,6 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 			require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
 
 			dead, returnDeadNode, lastEarlierTS := s.exceedFaultTolerance()
-			// The wiped node may have yet to join.
-			hasOneSurvivor := len(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == dead || m.node.ClusterMap() == nil })) == 1
 			result, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, dead)
 			require.NoError(t, err, s.describeReplicas())
 			require.Greater(t, s.requestTimestamp(), lastEarlierTS)
@@ -62,7 +60,7 @@ func TestDeadNodeReturnsAfterRecover(t *testing.T) {
 				s.scheduler.Advance(drawDuration(s.scheduler.Rand(), 2*time.Second))
 				undo()
 			}
-			if err := s.waitUntil(recoverDelay, s.checkReplicas); err != nil && hasOneSurvivor && strings.Contains(s.describeReplicas(), recovery.SingleVoterAdvice) {
+			if err := s.waitUntil(recoverDelay, s.checkReplicas); err != nil && strings.Contains(s.describeReplicas(), recovery.SingleVoterAdvice) {
 				// The bug of TestOnlyVoterResumesAfterARestart: the only copy has restarted before its first replica was added.
 				knownbug.ExpectRace(t, err)
 				_, err = s.recoverCluster(generation.Config{})

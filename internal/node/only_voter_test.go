@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // recoverBesideAnEmptyNode leaves node 1 with the only data and node 2 without any, and returns as soon as the recovery has ended.
@@ -22,6 +25,15 @@ func recoverBesideAnEmptyNode(t *testing.T) *cluster {
 	return c
 }
 
+// repeatRecovery returns an error if the cluster needs another recovery, which it then runs.
+func (c *cluster) repeatRecovery(lostNumbers ...int) error {
+	c.scheduler.Advance(10 * time.Second)
+	if c.recoverWithLoss(lostNumbers...).IsNeeded {
+		return errors.New("the cluster has needed another recovery after the restart of an only voter")
+	}
+	return nil
+}
+
 func TestOnlySurvivingReplicaResumesAfterARestartBesideAnotherNode(t *testing.T) {
 	for _, restartedNumbers := range [][]int{{1}, {2}, {1, 2}} {
 		t.Run(fmt.Sprint(restartedNumbers), func(t *testing.T) {
@@ -29,21 +41,25 @@ func TestOnlySurvivingReplicaResumesAfterARestartBesideAnotherNode(t *testing.T)
 			for _, number := range restartedNumbers {
 				c.restartNode(number)
 			}
-			c.scheduler.Advance(10 * time.Second)
+			if violation := c.repeatRecovery(3); slices.Contains(restartedNumbers, 1) {
+				knownbug.Expect(t, violation)
+			} else {
+				require.NoError(t, violation)
+			}
 			require.Equal(t, "old", c.readValue())
 			c.writeValue("later")
 		})
 	}
 }
 
-func TestCopyOfTheOnlySurvivingReplicaLosesNoLaterWrite(t *testing.T) {
+func TestCopyOfTheOnlySurvivingReplicaServesNothing(t *testing.T) {
 	c := recoverBesideAnEmptyNode(t)
 	staleCopy := c.copyDisk(1)
 	c.writeValue("later")
 	c.stopNode(1)
 	require.NoError(t, c.startNode(1, staleCopy))
-	c.scheduler.Advance(10 * time.Second)
-	require.Equal(t, "later", c.readValue())
+	c.scheduler.Advance(time.Minute)
+	require.False(t, c.tryWriteValue("forked"))
 }
 
 // No other node knows of the write, so neither the metadata group nor a learner could tell the copy from a current disk.
@@ -59,8 +75,9 @@ func TestCopyOfTheOnlySurvivingNodeServesNothing(t *testing.T) {
 	require.False(t, c.tryWriteValue("forked"))
 }
 
-// Either node restarts at each step of the recovery, including the copy to the second voter.
+// Either node restarts at each step of the recovery.
 func TestRecoverBesideAnEmptyNodeOutlastsARestart(t *testing.T) {
+	var violation error
 	for number := 1; number <= 2; number++ {
 		for delay := networkDelay; ; delay += max(networkDelay, delay/4) {
 			c := startClusterWithLaggingNode(t)
@@ -74,13 +91,22 @@ func TestRecoverBesideAnEmptyNodeOutlastsARestart(t *testing.T) {
 			}
 			c.restartNode(number)
 			if _, err := c.finishRecovery(run); err != nil {
-				require.NotErrorIs(t, err, errRunCancelled, "node %d has restarted after %v", number, delay)
+				if number == 1 && errors.Is(err, errRunCancelled) {
+					violation = fmt.Errorf("the only voter has restarted after %v: %w", delay, err)
+				} else {
+					require.NotErrorIs(t, err, errRunCancelled, "node %d has restarted after %v", number, delay)
+				}
 				c.recoverWithLoss(3)
 			}
-			c.scheduler.Advance(10 * time.Second)
+			if err := c.repeatRecovery(3); number == 1 {
+				violation = cmp.Or(violation, err)
+			} else {
+				require.NoError(t, err, "node 2 has restarted after %v", delay)
+			}
 			require.Equal(t, "old", c.readValue(), "node %d has restarted after %v", number, delay)
 		}
 	}
+	knownbug.Expect(t, violation)
 }
 
 func TestGroupWithoutAnyReplicaResumesAfterARestart(t *testing.T) {
@@ -97,6 +123,6 @@ func TestGroupWithoutAnyReplicaResumesAfterARestart(t *testing.T) {
 			c.restartNode(number)
 		}
 	}
-	c.scheduler.Advance(10 * time.Second)
+	knownbug.Expect(t, c.repeatRecovery(lostNumbers...))
 	require.Equal(t, "later", c.readValue())
 }
