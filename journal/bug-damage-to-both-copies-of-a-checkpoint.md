@@ -10,6 +10,6 @@
 the only place on that disk with the latest value. They are also the only list of the block's keys, and any key may be among them, including one that the data keys lack. Every read could therefore miss an acknowledged write, and none may be answered.
 With an intact peer, the replica is repaired; without one, only a backup has the data.
 
-That argument does not cover the metadata group. Each node also stores a cluster map, and the shards have their watermarks, so [`recover` now rebuilds it](bug-recover-keeps-an-unreadable-metadata-group.md). The cluster still does not resume by itself.
+That argument does not cover the metadata group. Each node also stores a cluster map, and the shards have their watermarks, so a repair is conceivable. It would have to bound the lost timestamps of the oracle; [an attempt](bug-recover-keeps-an-unreadable-metadata-group.md) did not, and was reverted.
 
 **Tests.** `TestStoreOpensWithoutBothCopiesOfADeferredBlock` and `TestMetadataGroupWithoutAReadableCheckpointRecovers` are expected failures. The only header of an earlier version's checkpoint, and a sole replica's scans across a damaged block, have no such test.

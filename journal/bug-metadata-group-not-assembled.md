@@ -19,7 +19,7 @@ The new code runs only under a damaged leader that has found no successor, which
 **Wrong guess.** The seed was taken for a regression of 0ab99a5, after which a damaged leader adds no learner. But its learner was added before the damage,
 and the first two tests below also fail on the parent of that commit.
 
-**Limit.** The group stays stopped if no replica can read the latest checkpoint or apply its log that far, until [`recover` replaces it](bug-recover-keeps-an-unreadable-metadata-group.md).
+**Limit.** The group stays stopped if no replica can read the latest checkpoint or apply its log that far.
 
 **Tests.** `TestMetadataGroupRecoversFromTheCheckpointOfALearner` and `TestMetadataGroupDamagedOnEveryNodeRecovers` failed with `no leader of the metadata group`.
 `TestMetadataGroupDamagedOnEveryNodeIsRepaired` runs real nodes, and timed out after 90 s. `TestMetadataGroupRefusesAnEarlierCheckpoint` guards against a stale state.

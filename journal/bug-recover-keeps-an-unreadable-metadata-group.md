@@ -1,22 +1,25 @@
-# `recover` could not end the outage of an unreadable metadata group
+# `recover` cannot end the outage of an unreadable metadata group (open)
 
 **Found by** a fixer of [damage to both copies of a checkpoint](bug-damage-to-both-copies-of-a-checkpoint.md), in the simulator.
 
-**Symptom.** With both copies of the metadata group's checkpoint damaged on every node, `recover` waited until its timeout. `status` advised the restore of a backup, although every shard was intact.
+**Symptom.** With both copies of the metadata group's checkpoint damaged on every node, `recover` waits until its timeout. `status` advises the restore of a backup, although every shard is intact.
 
-**Cause.** The plan restarted the group from a damaged replica. It already created a new group if no replica survived, from the nodes' maps and the shards' records.
+**Cause.** The plan restarts the group from a damaged replica.
 
-**Fix.** If the group's surviving replicas are a trusted quorum and no voter has a readable copy, the plan treats them as lost (`planReplacement`). Without that quorum they could not combine their copies,
-so they first get a generation in which to try; a repeated command then replaces them. A fallback never replaces the group. It needs cluster version 5, because an earlier node refuses the plan.
+**Failed attempt: 152f07ba, reverted.** If the group's replicas were a trusted quorum without a readable copy, the plan treated them as lost, deleted them, and created an empty group.
+Its argument was that `skipLostAllocations` passes the lost timestamps. That skip is a constant on top of the map's `OracleFloor`, which did not follow the oracle, and the lost entries were all of the cluster's life.
 
-**Safety.** The result is that of a recovery without any replica of the group: it holds no data of applications, and `skipLostAllocations` passes its timestamps and node IDs.
-The new log starts above all earlier ones, so no replica ID is reused. A node accepts a restart without data beside a log only for this group, and only with such an ID.
+An independent tester (a model) of the fixes advanced the oracle by 5 x 2^50, which is 190 to 320 days at 400,000 transactions per second. `recover` reported no loss, the oracle restarted below
+acknowledged commits, and 6 of 6 reads returned overwritten values. The attempt's tests used only young clusters. A loss is worse than this outage.
 
-**Failed attempt.** The first version gave the new group one voter, since every other node had an earlier replica. Under random faults, 4 of 500 seeds then lost the group again, or stopped after a restart of that node.
-A second voter now replaces an earlier replica. Of those 500 seeds, one still failed: a disk of a two-node cluster was wiped during the command, whose repetition rightly refused a possible loss. The test accepts that refusal.
+Its test under random faults also accepted any run whose joined error contained a refused loss, and so discarded that run's history check.
 
-**Cost.** The recovery skips 2^51 more timestamps and 256 node IDs, also if an only replica could still read one copy. The earlier replicas are deleted, even if their damage was transient.
+**Why the attempt was not repaired.** It promised no loss, so it needs a bound on every issued timestamp, and no readable state has one:
 
-**Limit.** The cluster does not resume without the command. Skipping timestamps and closing the shards is not a step that a node should take on a read error.
+- A shard's lease covers only the timestamps that the shard has seen, and its record floor trails the oracle for as long as a pin lasts.
+- A floor in the map that follows the oracle is a bound only if a survivor's map is recent. The oracle does not wait for the nodes to store it.
 
-**Tests.** `TestRecoverReplacesAnUnreadableMetadataGroup` runs in the simulator, where it failed with `the recovery is unfinished`, and on real nodes. `TestMetadataGroupIsReplacedUnderRandomFaults` checks the history; `-replacement-seeds N` runs more seeds.
+**Left to try.** Let the oracle reserve only below a ceiling that a quorum of the group's nodes has stored outside the group, and rebuild from the highest ceiling of a trusted quorum.
+The reverted commit has the rest: a log that starts above all earlier ones, so that no replica ID is reused, and a second voter, without which 4 of 500 seeds lost the group again.
+
+**Test.** `TestMetadataGroupWithoutAReadableCheckpointRecovers` is an expected failure.

@@ -24,7 +24,7 @@ These later changes are not gated either. A reviewer (a model) checked them by r
 | `stored_bytes` in reports and the status; `ReplicaStatus.replicated_term`, `replicated_index`, `member_replica_ids`; `has_unfinished_rebuild` | They are only sent. An old node leaves them empty. |
 | the cancellation of a pending version | It clears a field that the old release has. |
 
-`NodeIdentity.watched_runs`, `FreezeRequest.takeover_count`, `ReplicaState.term_ends`, and the replacement of the metadata group in `recover` are gated.
+`NodeIdentity.watched_runs`, `FreezeRequest.takeover_count` and `ReplicaState.term_ends` are gated.
 
 ## Test
 

@@ -19,13 +19,9 @@ func (d diagnoser) diagnoseDamage(group *wire.GroupStatus) diagnosis {
 	}
 	condition := fmt.Sprintf("the replicas on %s have damaged tables", d.nameNodes(nodeIDs))
 	if len(nodeIDs) >= len(group.NodeIds) {
-		lastResort := "keep the data directories, and restore a backup into a new cluster"
-		if group.Group == keyspace.MetadataGroup {
-			lastResort = "run `primakv recover`, which rebuilds a metadata group without a leader from cluster version 5 on"
-		}
 		return diagnosis{condition + ", and no replica is intact", "check those nodes' logs and disks: after an input/output error, " +
 			"a replica resumes once its disk is readable; the replicas of a shard also combine their readable parts; " +
-			"if the leader logs that a key range has no readable copy, or the group has one replica, " + lastResort}
+			"if the leader logs that a key range has no readable copy, or the group has one replica, keep the data directories, and restore a backup into a new cluster"}
 	}
 	return diagnosis{condition, "wait while an intact replica repairs them, and check those nodes' disks"}
 }

@@ -54,16 +54,12 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 		}
 	}
 	plan, lossyShards, servedMap := &Plan{ClusterMap: next}, next.PendingRecovery.GetLossyShards(), findLastServedMap(newest, survivors)
-	mayReplaceMetadata := clusterversion.GetActive(next) >= clusterversion.Version5
 	for index, replicas := range replicasByGroup {
 		group := keyspace.GroupID(index)
-		groupPlan := planEmptyGroup(group, keyspace.MakeReplicaID(0, survivorIDs[index%len(survivorIDs)]))
+		id := keyspace.MakeReplicaID(0, survivorIDs[index%len(survivorIDs)])
+		groupPlan := GroupPlan{Restart: &wire.GroupRestart{Group: group, SourceReplicaId: id, Voters: []uint64{id}, IsEmpty: true}}
 		if len(replicas) > 0 {
 			groupPlan = PlanGroup(replicas)
-		}
-		// The replicas had a quorum, and so could combine their copies. Without one, they get a generation in which to try that first.
-		if group == keyspace.MetadataGroup && mayReplaceMetadata && groupPlan.IsLossless && !groupPlan.HasReadableCopy {
-			groupPlan = planReplacement(groupPlan.Source, replicas)
 		}
 		switch isLossy := !groupPlan.IsLossless || !groupPlan.coversGeneration(servedMap); {
 		case group == keyspace.MetadataGroup: // It holds no data of applications, and continues from the nodes' maps and the shards' records.
@@ -89,20 +85,6 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 		}
 	}
 	return plan
-}
-
-func planEmptyGroup(group keyspace.GroupID, sourceID uint64) GroupPlan {
-	return GroupPlan{Restart: &wire.GroupRestart{Group: group, SourceReplicaId: sourceID, Voters: []uint64{sourceID}, IsEmpty: true}}
-}
-
-// planReplacement restarts the metadata group without data on the node of source, as if all of replicas were lost. Its log starts
-// after theirs, so no later replica gets the ID of one of them. See journal/bug-recover-keeps-an-unreadable-metadata-group.md.
-func planReplacement(source Replica, replicas []Replica) GroupPlan {
-	var lastIndex uint64
-	for _, replica := range replicas {
-		lastIndex = max(lastIndex, replica.Last.Index, keyspace.GetIncarnation(replica.ReplicaId))
-	}
-	return planEmptyGroup(keyspace.MetadataGroup, keyspace.MakeReplicaID(lastIndex+1, keyspace.GetNodeID(source.ReplicaId)))
 }
 
 // findLastServedMap returns a map of the last generation in which a shard may have acknowledged a write. A recovery reopens

@@ -139,11 +139,11 @@ func (r *replica) campaignAsSource(voters []uint64) {
 	r.timer.isStarting = true
 }
 
-// recreateGroup creates the source of a group that has no data. Its log starts at its incarnation, which every later one must exceed.
+// recreateGroup creates the only voter of a group that has no data.
 func (w *worker) recreateGroup(restart *wire.GroupRestart, term uint64) {
 	space, state := w.host.allocateSpace(), &wire.ReplicaState{
 		FormatVersion: formatVersion, Group: restart.Group, ReplicaId: restart.SourceReplicaId, Voters: restart.Voters,
-		AppliedIndex: max(keyspace.GetIncarnation(restart.SourceReplicaId), 1), AppliedTerm: term, Term: term, MapVersion: w.topology.version,
+		AppliedIndex: 1, AppliedTerm: term, Term: term, MapVersion: w.topology.version,
 	}
 	w.recreationCount++
 	w.loop.Go(func() {
@@ -151,8 +151,8 @@ func (w *worker) recreateGroup(restart *wire.GroupRestart, term uint64) {
 		w.config.Engine.Flush()
 	}, func() {
 		w.recreationCount--
-		if previous := w.replicasByGroup[restart.Group]; previous != nil {
-			w.destroyReplica(previous)
+		if empty := w.replicasByGroup[restart.Group]; empty != nil {
+			w.destroyReplica(empty)
 		}
 		w.config.Logger.Warn("recreating a group without its data", "group", restart.Group)
 		w.startReplica(newStore(w.config, space, state)).campaignAsSource(restart.Voters)

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/rpc"
@@ -169,12 +168,7 @@ func (n *Node) isValidStart(request *wire.StartGenerationRequest) bool {
 		return false
 	}
 	return placement.FindNode(next, n.identity.record.NodeId).GetAddress() == n.config.Address && !slices.ContainsFunc(request.Restarts, func(restart *wire.GroupRestart) bool {
-		hasLog := slices.ContainsFunc(n.participant.frozenLogs, func(log *wire.ReplicaLog) bool { return log.Group == restart.Group && !replacesLog(restart, log) })
+		hasLog := slices.ContainsFunc(n.participant.frozenLogs, func(log *wire.ReplicaLog) bool { return log.Group == restart.Group })
 		return int(restart.Group) >= len(next.Groups) || hasLog == restart.IsEmpty || !slices.Contains(restart.Voters, restart.SourceReplicaId)
 	})
-}
-
-// replacesLog reports whether restart deliberately replaces log, which it may only for the metadata group.
-func replacesLog(restart *wire.GroupRestart, log *wire.ReplicaLog) bool {
-	return restart.Group == keyspace.MetadataGroup && restart.IsEmpty && keyspace.GetIncarnation(restart.SourceReplicaId) > log.Last.GetIndex()
 }

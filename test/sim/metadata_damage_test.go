@@ -1,21 +1,15 @@
 package sim
 
 import (
-	"flag"
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 )
-
-var replacementSeedCount = flag.Uint64("replacement-seeds", 12, "number of seeds that TestMetadataGroupIsReplacedUnderRandomFaults runs")
 
 // Damage from these keys onward covers one or both copies of the metadata group's checkpoint.
 const oneCopyStart, bothCopiesStart = "s", "a"
@@ -89,60 +83,4 @@ func TestMetadataGroupRefusesAnEarlierCheckpoint(t *testing.T) {
 	require.True(t, s.restoreLastCopies())
 	require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
 	require.Greater(t, s.requestTimestamp(), issuedTS)
-}
-
-// The second round replaces a group that is itself a replacement.
-func TestRecoverReplacesAnUnreadableMetadataGroup(t *testing.T) {
-	for _, nodeCount := range []int{1, 2, 3, 5} {
-		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
-			s, issuedTS := startCheckpointingCluster(t, nodeCount)
-			for range 2 {
-				s.damageMetadata(bothCopiesStart, s.machines...)
-				for _, m := range s.machines { // An only replica would continue from its memory.
-					m.killProcess()
-					m.start()
-				}
-				s.scheduler.Advance(30 * time.Second)
-				require.Zero(t, s.requestTimestamp())
-
-				result, err := s.recoverCluster(generation.Config{})
-				require.NoError(t, err)
-				require.Empty(t, result.LossyShards)
-				s.scheduler.Advance(time.Minute)
-				require.NoError(t, s.waitUntil(recoveryTimeout, s.checkReplicas))
-				nextTS := s.requestTimestamp()
-				require.Greater(t, nextTS, issuedTS)
-				issuedTS = nextTS
-			}
-		})
-	}
-}
-
-// The history must keep every promise across the replacement, under the other faults of each seed.
-func TestMetadataGroupIsReplacedUnderRandomFaults(t *testing.T) {
-	var replacementCount atomic.Int64
-	t.Cleanup(func() { require.Positive(t, replacementCount.Load(), "number of replacements") })
-	for seed := range *replacementSeedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := newSimulation(seed, nil)
-			s.extraFaults = []fault{{"unreadable metadata group", damageMetadataAndRecover}}
-			// A disk that is lost during the command may have been a source of its generation, so a repetition must refuse.
-			if err := s.run(); s.damaged == nil || !isLossRefused(err) {
-				require.NoError(t, err)
-			}
-			replacementCount.Add(int64(s.coverage["log: recreating a group without its data"]))
-		})
-	}
-}
-
-func damageMetadataAndRecover(s *simulation, _ *machine) func() {
-	if s.recoverCommand == nil && s.damaged == nil {
-		s.hasDamagedSeveralReplicas = true
-		s.damageMetadata(bothCopiesStart, s.machines...)
-		s.scheduler.Advance(time.Second)
-		s.settings.duration += 2 * time.Second // Leaves time for transactions in the new generation.
-		s.startRecoverCommand(generation.Config{})
-	}
-	return nil
 }
