@@ -134,17 +134,19 @@ export class Gateway {
     this.#nextTxn = { txn: outcome.nextTxn, expiry };
   }
 
-  /** Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again. */
+  /** Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again. Returns the state. */
   async decideTransaction(txn, deadlineMs = Infinity) {
     try {
       while (!(await this.tryCall("Abort", { txn }))) {
         // Abort is also unavailable while a lock remains on another shard, which does not affect the outcome.
         const outcome = await this.repeatCall("GetOutcome", () => ({ txn }), { isOptional: true, probeTimeoutMs: this.getProbeTimeoutMs() });
-        if (outcome && outcome.state !== "PENDING") return;
+        if (outcome && outcome.state !== "PENDING") return outcome.state;
         if (Date.now() > deadlineMs) throw new OutcomeUnknownError(`the outcome of txn ${txn} is unavailable`);
       }
+      return "ABORTED";
     } catch (error) {
       if (error.code !== "failed_precondition") throw error;
+      return "COMMITTED";
     }
   }
 

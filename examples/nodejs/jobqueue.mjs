@@ -362,7 +362,8 @@ export class Queue {
   /** Undoes the claim of lease in the background, through any outage. undecidedTxn is the claim's, if its outcome is unknown. */
   #startRelease(lease, undecidedTxn) {
     const releaseClaim = async (gateway) => {
-      if (undecidedTxn) await gateway.decideTransaction(undecidedTxn).catch(() => {}); // A transaction whose outcome has expired is decided too.
+      const state = undecidedTxn && (await gateway.decideTransaction(undecidedTxn).catch(() => {})); // A transaction whose outcome has expired is decided too.
+      if (state === "ABORTED") return undefined; // Another worker's claim may have written the same record.
       for (;;) {
         try {
           return await gateway.runTransaction((txn) => this.#commitRelease(gateway, txn, lease));
@@ -374,7 +375,7 @@ export class Queue {
     releaseClaim(new Gateway(this.#gateway.endpoints)).catch(console.error);
   }
 
-  /** Is idempotent, and ignores a claim that has not committed: it removes lease.token from the lease or from the revocation list. */
+  /** Is idempotent: it removes lease.token from the lease or from the revocation list. */
   async #commitRelease(gateway, txn, { job: claimed, token, partition }) {
     const [{ id }, now] = [claimed, readClock()];
     const keys = [this.#encodeJobKey(id), this.#encodeLeaseKey(id), this.#encodeRevocationsKey(id)];

@@ -133,18 +133,20 @@ class Gateway:
         self._next_txn = outcome["nextTxn"]
 
     def decide_transaction(self, txn, deadline=math.inf):
-        """Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again."""
+        """Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again. Returns the state."""
         try:
             while not self.try_call("Abort", {"txn": txn}):
                 # Abort is also unavailable while a lock remains on another shard, which does not affect the outcome.
                 outcome = self.repeat_call("GetOutcome", lambda: {"txn": txn}, is_optional=True, probe_timeout=self.get_probe_timeout())
                 if outcome and outcome["state"] != "PENDING":
-                    return
+                    return outcome["state"]
                 if time.time_ns() > deadline:
                     raise OutcomeUnknownError(f"the outcome of txn {txn} is unavailable")
+            return "ABORTED"
         except GatewayError as error:
             if error.code != "failed_precondition":
                 raise
+            return "COMMITTED"
 
     def commit_writes(self, mutations, next_primary=b"", check_rerun=lambda: None, deadline=math.inf):
         """Applies mutations exactly once: in one call within 10 s of a commit, otherwise in two."""

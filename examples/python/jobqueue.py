@@ -370,7 +370,8 @@ class Queue:
             gateway = Gateway(self._gateway.endpoints)
             if undecided_txn:
                 with contextlib.suppress(GatewayError):  # A transaction whose outcome has expired is decided too.
-                    gateway.decide_transaction(undecided_txn)
+                    if gateway.decide_transaction(undecided_txn) == "ABORTED":
+                        return None  # Another worker's claim may have written the same record.
             while True:
                 try:
                     return gateway.run_transaction(lambda txn: self._commit_release(gateway, txn, lease))
@@ -380,7 +381,7 @@ class Queue:
         threading.Thread(target=release_claim, daemon=True).start()
 
     def _commit_release(self, gateway, txn, lease):
-        """Is idempotent, and ignores a claim that has not committed: it removes lease.token from the lease or from the revocation list."""
+        """Is idempotent: it removes lease.token from the lease or from the revocation list."""
         job_id, partition, now = lease.job.id, lease.partition, time.time_ns()
         keys = job_key, lease_key, revocations_key = self._encode_job_key(job_id), self._encode_lease_key(job_id), self._encode_revocations_key(job_id)
         read = gateway.call_method("Read", {"txn": txn, "keysBytes": [encode_base64(key) for key in keys], "format": "BYTES"})

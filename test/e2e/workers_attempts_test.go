@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,11 +82,12 @@ func (e interceptedExample) commitInProxy(body func(*primakv.Txn) error) {
 	assert.NoError(e.t, e.client.Update(e.t.Context(), body))
 }
 
-func (e interceptedExample) revokeLease(id jobqueue.ID) {
+// revokeLease waits until the lease has expired on a clock that is ahead by clockOffset.
+func (e interceptedExample) revokeLease(id jobqueue.ID, clockOffset time.Duration) {
 	partition := e.LocateEntry(jobqueue.Entry{State: jobqueue.Running, JobID: id})
 	assert.Eventually(e.t, func() bool {
 		return e.client.Update(e.t.Context(), func(txn *primakv.Txn) error {
-			_, _, err := e.RequeueStalled(e.t.Context(), txn, partition, time.Now())
+			_, _, err := e.RequeueStalled(e.t.Context(), txn, partition, time.Now().Add(clockOffset))
 			return err
 		}) == nil
 	}, time.Minute, 10*time.Millisecond)
@@ -124,7 +126,7 @@ func TestExampleWorkersKeepTheReleaseOfAnEarlierClaim(t *testing.T) {
 }
 
 // requireReleaseOfLastAttempt calls revoke before the worker gets the response to its claim of a job's only attempt.
-func (e interceptedExample) requireReleaseOfLastAttempt(revoke func(jobqueue.ID)) {
+func (e interceptedExample) requireReleaseOfLastAttempt(revoke func(jobqueue.ID, time.Duration)) {
 	job := e.enqueueJob(jobqueue.Job{MaxAttempts: 1})
 	require.NotZero(e.t, e.requireSingleAttempt(func(call interceptedCall) {
 		if !call.isCommit(1) {
@@ -133,7 +135,7 @@ func (e interceptedExample) requireReleaseOfLastAttempt(revoke func(jobqueue.ID)
 		}
 		response := httptest.NewRecorder()
 		call.forward(response)
-		revoke(job.ID)
+		revoke(job.ID, 0)
 		call.writer.Header().Set("Content-Type", "application/json")
 		_, _ = response.Body.WriteTo(call.writer)
 	}))
@@ -147,11 +149,49 @@ func TestExampleWorkersReleaseARevokedClaim(t *testing.T) {
 
 func TestExampleWorkersReleaseAClaimThatThePreviousReleaseRevoked(t *testing.T) {
 	runForEachInterpreter(t, func(_ *testing.T, e interceptedExample) {
-		e.requireReleaseOfLastAttempt(func(id jobqueue.ID) {
-			e.revokeLease(id)
-			// That release writes no revocation list.
-			e.commitInProxy(func(txn *primakv.Txn) error { return txn.Delete(layout.Keys(queuePrefix).AppendRevocations(nil, id)) })
-		})
+		e.requireReleaseOfLastAttempt(e.revokeLeaseWithoutList)
+	})
+}
+
+// revokeLeaseWithoutList does what the previous release's RequeueStalled does.
+func (e interceptedExample) revokeLeaseWithoutList(id jobqueue.ID, clockOffset time.Duration) {
+	e.revokeLease(id, clockOffset)
+	e.commitInProxy(func(txn *primakv.Txn) error { return txn.Delete(layout.Keys(queuePrefix).AppendRevocations(nil, id)) })
+}
+
+// Another worker's claim writes the record that the aborted one would have written.
+func TestExampleWorkersReleaseNoAbortedClaim(t *testing.T) {
+	runForEachInterpreter(t, func(t *testing.T, e interceptedExample) {
+		job := e.enqueueJob(jobqueue.Job{MaxAttempts: 1})
+		var isUnavailable atomic.Bool
+		abortAnswered := make(chan struct{})
+		reportAbort := sync.OnceFunc(func() { close(abortAnswered) })
+		worker := e.start(func(call interceptedCall) {
+			if call.isCommit(1) {
+				isUnavailable.Store(true)
+				_, err := e.WaitAndClaim(t.Context(), e.client, queueTenant, 1)
+				assert.NoError(t, err)
+				e.revokeLeaseWithoutList(job.ID, time.Hour)
+			} else if call.method == "Wait" { // The worker has left the claim.
+				isUnavailable.Store(false)
+			}
+			if isUnavailable.Load() && slices.Contains([]string{"Commit", "Abort", "GetOutcome"}, call.method) {
+				call.respondWithError("unavailable")
+			} else if call.forward(call.writer); call.method == "Abort" {
+				reportAbort()
+			}
+		}, singleJobScripts[e.interpreter])
+		select {
+		case <-abortAnswered:
+		case <-newContext(t).Done():
+			t.Fatal("the worker has not aborted its claim")
+		}
+		e.enqueueJob(jobqueue.Job{}) // A release takes fewer calls than this job.
+		result := worker.wait()
+		require.Zero(t, result.exitCode, "%s", result)
+		stored := e.getJob(job.ID)
+		require.Equal(t, jobqueue.Dead, stored.State)
+		require.Zero(t, stored.UncountedClaims)
 	})
 }
 
