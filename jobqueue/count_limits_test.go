@@ -106,3 +106,21 @@ func TestUnmigratedQueueIsCountedBesideALockedCounterOfAnotherTenant(t *testing.
 		return err
 	}))
 }
+
+// See journal/bug-counts-queue-all-tenants-on-one-range.md.
+func TestCountsConflictWithNoLegacyCounterOfAnotherTenant(t *testing.T) {
+	f := startQueue(t)
+	f.enqueue(jobqueue.Job{})
+	require.NoError(t, f.queue.Migrate(t.Context(), f.client))
+	txn, err := f.client.Begin(t.Context())
+	require.NoError(t, err)
+	_, err = f.queue.GetCounts(t.Context(), txn, tenant)
+	require.NoError(t, err)
+	require.NoError(t, txn.Put([]byte("quota"), nil))
+	require.NoError(t, f.client.Update(t.Context(), func(other *primakv.Txn) error { return other.Add([]byte(f.prefix+"{c0:other}r"), 1) }))
+	violation := txn.Commit(t.Context())
+	if violation != nil {
+		require.ErrorIs(t, violation, primakv.ErrConflict)
+	}
+	knownbug.Expect(t, violation)
+}

@@ -10,3 +10,7 @@
 
 **Test.** `TestScanThatReportsLocksGetsARangeOnlyAfterAConflictInIt` failed before.
 The tester's script then had no failed call in four runs. In a fifth, whose 3 CPUs also ran tests and the full CI, 31 of 3,655 calls were refused, after at most 2.6 s instead of 9.8 s. Overloaded CPUs are the likely cause, but no control ran beside it.
+
+**What remains,** found by another independent tester (a model). While a first-version producer writes, its counters are in the range that the commit of every tenant's `GetCounts` validates. Those transactions conflict and queue for the range,
+and took up to 19 s instead of 1. No fix was tried. The keys begin with the partition, so no range holds only one tenant's, and dropping the validation would let a quota check miss a new partition.
+`TestCountsConflictWithNoLegacyCounterOfAnotherTenant` is an expected failure. A `View` is unaffected.
