@@ -28,10 +28,23 @@ Two parts stay. The check of c0f5d89f also covers a lagging voter that needs a s
 **Tests.** `TestRecoverWaitsForNoCopyToAnEmptyNode` failed before, for a blocked snapshot and a blocked log. `TestRecoverNamesTheDamageThatItsSnapshotFinds` fails without the check of c0f5d89f.
 The tester's scripts for the full disk and the slow link pass, in one run each.
 
-## Open: damage that nothing has read
+## Damage that nothing has read
 
-The tester's script for the second failure still fails. The command now ends before anything has read the damaged table, as it did before the second voter, so it reports no loss.
-`status` shows the damage once the new learner's snapshot finds it, and wrongly advises waiting for an intact replica. `TestRecoverReportsNoSuccessBesideUnreadDamage` is an expected failure.
+After that removal, the tester's script for the second failure still failed. The plan counts a replica as readable until a read or a scrub finds its damage, so the command reported no loss
+and advised replacing the node with the only good copy.
 
-**Left to try.** Before the freeze, have each group's source run `Engine.VerifySpace` if no second current replica survives, and wait for it in the inspection.
-The existing verdict for known damage then applies. It needs a field in the protocol, and delays the command by one read of those shards.
+**Fix.** After the recovery has finished, the node of each shard's only readable copy runs `Engine.VerifySpace`, and the command polls it (`VerifyShardsRequest`). Damage, 30 s without an answer or the command's
+timeout end it with exit code 1, the shards, and the advice to keep the lost nodes' directories. A dry run, a node of c4ec086 and a node that no longer has the replica verify nothing: the command succeeds, and names
+those shards as unchecked. The request is only sent, and only to a node that supports cluster version 5, so it is not gated.
+
+**Why after the shards reopen.** Before the freeze, the operator could still bring the lost node back. But the outage would last for a read of all those shards at under 100 MiB/s, and above 60 GB per node
+the default timeout would end every run. The price is that the lost node is retired by then. It exits on contact with the cluster, so the repair from removed replicas cannot use it, and the operator has to copy the keys.
+
+**Cost.** The command returns later by that read. The shards serve meanwhile.
+
+**Tests.** `TestRecoverReportsNoSuccessBesideUnreadDamage` was the expected failure. `TestRecoverReportsAnOnlyCopyWhoseNodeStopsAnswering` is new, and `TestUnreadDamageOfAnOnlyReplicaKeepsNoShardClosed` now expects the error.
+The tester's script and its control pass. In the same scenario on real processes, the retired directory, recovered in isolation, returned 30 of 30 keys, and writing those keys to the cluster made them readable.
+A survivor of c4ec086 gave exit code 0 and the warning.
+
+**Limits.** Shards with two readable copies are not verified, nor is the metadata group. A repeated command finds nothing to recover, and does not verify again.
+`status` shows the damage, but still advises waiting for an intact replica when there is none.

@@ -32,6 +32,7 @@ current. Name it in --confirm-current only if it was not restored from a copy or
 named in --lost before, and has been ready since it last started on an empty store.
 
 A loss that shows only once the shards have restarted leaves its shards closed, with exit code 1.
+Once the shards serve, it reads each that has only one copy left, and exits with 1 if that is damaged.
 
 With --accept-data-loss it continues without a proof, lists each partly applied transaction that it
 can identify, and leaves a report in "primakv status" until "primakv recover --acknowledge".
@@ -87,6 +88,8 @@ type recoveryJSON struct {
 	RetiredNodes     []string           `json:"retired_nodes,omitempty"`
 	LossyShards      []keyspace.GroupID `json:"lossy_shards,omitempty"`
 	UnconfirmedNodes []string           `json:"unconfirmed_nodes,omitempty"`
+	UnverifiedShards []keyspace.GroupID `json:"unverified_shards,omitempty"`
+	DamagedShards    []keyspace.GroupID `json:"damaged_shards,omitempty"`
 }
 
 func recoverCluster(ctx context.Context, client *admin.Client, config generation.Config, output io.Writer, asJSON bool) error {
@@ -96,7 +99,7 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 		writeErr = cmp.Or(writeErr, writeResult(output, asJSON, value, describePartialTxn(txn)))
 	}
 	result, err := client.Recover(ctx, config)
-	summary := recoveryJSON{IsNeeded: result.IsNeeded, IsRecovered: err == nil && result.Generation != 0, LossyShards: result.LossyShards}
+	summary := recoveryJSON{IsNeeded: result.IsNeeded, IsRecovered: err == nil && result.Generation != 0, LossyShards: result.LossyShards, UnverifiedShards: result.UnverifiedShards}
 	for _, node := range result.RetiredNodes {
 		summary.RetiredNodes = append(summary.RetiredNodes, node.Address)
 	}
@@ -104,13 +107,18 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 	if errors.As(err, &loss) && asJSON { // The message names only the first shards.
 		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards, UnconfirmedNodes: loss.UnconfirmedNodes}))
 	}
+	var verificationErr *generation.VerificationError
+	if errors.As(err, &verificationErr) && asJSON {
+		summary.DamagedShards = verificationErr.DamagedShards
+		writeErr = cmp.Or(writeErr, writeJSON(output, summary))
+	}
 	switch {
 	case errors.Is(err, generation.ErrInvalidLostNodes), errors.Is(err, generation.ErrInvalidCurrentNodes), errors.Is(err, generation.ErrDiskFull),
 		errors.Is(err, generation.ErrOutdatedNode), loss != nil && !loss.AreClosed:
 		return usageError{err}
 	case errors.Is(err, generation.ErrNodeUnavailable):
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-	case loss != nil:
+	case loss != nil, verificationErr != nil && result.Loss != nil:
 		return fmt.Errorf("%s: %w", clusterstatus.DescribeLoss(result.Loss), err)
 	case err != nil:
 		return err
@@ -142,8 +150,13 @@ func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
 		lines = append(lines, clusterstatus.DescribeLoss(loss)+"; `primakv status` shows this until `primakv recover --acknowledge`")
 	case len(summary.LossyShards) > 0:
 		lines = append(lines, "the surviving disks may lack acknowledged writes of "+clusterstatus.NameGroups(summary.LossyShards))
+	case len(summary.UnverifiedShards) > 0:
+		lines = append(lines, "no acknowledged write is lost, unless a table is damaged")
 	default:
 		lines = append(lines, "no acknowledged write is lost")
+	}
+	if len(summary.UnverifiedShards) > 0 {
+		lines = append(lines, generation.DescribeUnverifiedShards(summary.UnverifiedShards))
 	}
 	if len(summary.RetiredNodes) > 0 {
 		lines = append(lines, "a recovery retires "+strings.Join(summary.RetiredNodes, ", ")+"; keep those nodes stopped, and start each replacement on an empty data directory")

@@ -49,3 +49,32 @@ func (e *DataLossError) Error() string {
 		"or repeat the command with --accept-data-loss, or with --close-lossy-shards to recover only the others; "+
 		"with either flag, the lost nodes must never run again, because they could serve as a second cluster", clusterstatus.NameGroups(e.Shards), advice)
 }
+
+// VerificationError reports that the recovery is finished, but that the only copies of some shards are not known to be intact.
+type VerificationError struct {
+	DamagedShards []keyspace.GroupID
+	// UnverifiedShards include those whose verification Cause has interrupted.
+	UnverifiedShards []keyspace.GroupID
+	Cause            error // It may be nil.
+}
+
+func (e *VerificationError) Error() string {
+	message := "the shards are open"
+	if len(e.DamagedShards) > 0 {
+		message += fmt.Sprintf("; the only surviving copy of %s has damaged tables, and a lost node may have the only good one: keep the lost nodes stopped, "+
+			"keep their data directories, and copy the unreadable keys from one (see \"To read a retired directory\" in docs/operations.md)", clusterstatus.NameGroups(e.DamagedShards))
+	}
+	if len(e.UnverifiedShards) > 0 {
+		message += "; " + DescribeUnverifiedShards(e.UnverifiedShards)
+	}
+	if e.Cause != nil {
+		message += fmt.Sprintf(" (%v)", e.Cause)
+	}
+	return message
+}
+
+// DescribeUnverifiedShards returns the advice for Result.UnverifiedShards.
+func DescribeUnverifiedShards(shards []keyspace.GroupID) string {
+	return fmt.Sprintf("the only surviving copy of %s was not checked for damage: keep the lost nodes' data directories "+
+		"until `primakv status` shows a second replica there, and no damage", clusterstatus.NameGroups(shards))
+}

@@ -26,6 +26,8 @@ type GroupPlan struct {
 	IsLossless bool
 	// HasReadableCopy means that a voter is undamaged, and needs no snapshot from the source.
 	HasReadableCopy bool
+	// ReadableNodeIDs holds the nodes of those voters.
+	ReadableNodeIDs []uint32
 	Source          Replica
 	// Intact holds the replicas that are proven to have all that they have acknowledged.
 	Intact []Replica
@@ -57,7 +59,7 @@ func PlanGroup(replicas []Replica) GroupPlan {
 			if lacksEntry(replica.ReplicaLog, plan.Source.TermStarts[0]) {
 				plan.SnapshotRecipients = append(plan.SnapshotRecipients, replica)
 			} else if !replica.IsDamaged {
-				plan.HasReadableCopy = true
+				plan.HasReadableCopy, plan.ReadableNodeIDs = true, append(plan.ReadableNodeIDs, keyspace.GetNodeID(replica.ReplicaId))
 			}
 		}
 	}

@@ -6,6 +6,7 @@
 //     old one. The plan is made again. A node that has restarted since step 1 refuses, and the run withdraws its promises.
 //  3. Start. Each node stores the new map and restarts its groups. It accepts only the run that has its latest promise.
 //  4. Seal, audit and settle (package settlement). A shard of a new generation serves nothing until then.
+//  5. Verify. While the shards serve, each that has one readable copy is checked for damage (verification.go).
 //
 // A node drops the Raft messages of other generations, and exits if it learns of a generation that it has not promised.
 //
@@ -63,6 +64,8 @@ type Result struct {
 	RetiredNodes []*wire.Node
 	LossyShards  []keyspace.GroupID // They may have lost acknowledged writes.
 	Loss         *wire.LossReport   // nil unless the run has audited such shards.
+	// UnverifiedShards have one readable copy, which is not verified: the run is dry, or the node is of an earlier release or no longer has it.
+	UnverifiedShards []keyspace.GroupID
 }
 
 // Run is a recovery in progress.
@@ -87,6 +90,7 @@ type Run struct {
 	promise          *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
 	settlement       *settlement.Settlement  // nil until all survivors have started the generation.
 	isSealing        bool                    // The settlement is in its first step.
+	verification     *verification           // nil until the recovery is finished.
 }
 
 // Recover starts a run, which calls done once. It must be called on config.Loop.
@@ -98,6 +102,10 @@ func Recover(config Config, done func(Result, error)) *Run {
 
 // Cancel ends the run with cause, unless it has ended. The cluster may then need another run.
 func (r *Run) Cancel(cause error) {
+	if r.verification != nil {
+		r.finishVerification(cause)
+		return
+	}
 	if len(r.pendingAddresses) > 0 {
 		cause = fmt.Errorf("waiting for %s: %w", strings.Join(r.pendingAddresses, ", "), cause)
 	}
@@ -112,7 +120,7 @@ func (r *Run) Cancel(cause error) {
 
 func (r *Run) finish(err error) {
 	if done := r.done; done != nil {
-		if r.done = nil; err != nil && r.promise != nil && !errors.As(err, new(*DataLossError)) {
+		if r.done = nil; err != nil && r.promise != nil && r.verification == nil && !errors.As(err, new(*DataLossError)) {
 			err = fmt.Errorf("%w; the recovery is unfinished, so repeat the command", err)
 		}
 		done(r.result, err)
@@ -138,13 +146,16 @@ func (r *Run) checkPlan() {
 		return
 	}
 	generation := max(r.findLatestGeneration()+1, uint64(max(r.config.Time.UnixMilli(), 0))*generationsPerSecond/1000)
-	switch _, err := r.makePlan(generation); {
+	switch plan, err := r.makePlan(generation); {
 	case generation > keyspace.MaxGeneration:
 		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
 	case errors.As(err, new(*DataLossError)) && !r.hasInspectedTwice:
 		r.inspectAgain()
-	case err != nil || r.config.IsDryRun:
+	case err != nil:
 		r.finish(err)
+	case r.config.IsDryRun:
+		r.result.UnverifiedShards = plan.listSingleCopyShards()
+		r.finish(nil)
 	default:
 		r.promise = &wire.GenerationPromise{Generation: generation, RunId: r.config.Loop.Rand().Uint64() | 1}
 		r.freeze()

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -62,6 +63,31 @@ func (h *Host) DescribeLogs(done func([]*wire.ReplicaLog)) {
 	h.runOnWorkers(describe, func() {
 		done(slices.SortedFunc(slices.Values(slices.Concat(logsByWorker...)), func(a, b *wire.ReplicaLog) int { return cmp.Compare(a.Group, b.Group) }))
 	})
+}
+
+// recoveryNodeID is the key of a recovery's verification among those for removed replicas. No node has that ID.
+const recoveryNodeID = 0
+
+// VerifyShards passes to done the progress of request, whose first copy starts the verifications.
+func (h *Host) VerifyShards(request *wire.VerifyShardsRequest, done func(*wire.VerifyShardsResponse)) {
+	var mutex sync.Mutex // Guards response.
+	response := new(wire.VerifyShardsResponse)
+	h.runOnWorkers(func(w *worker, finish func()) {
+		mutex.Lock()
+		for _, r := range w.replicas {
+			switch {
+			case r.store.isEmpty() || !slices.Contains(request.Shards, r.group):
+			case !r.pollVerification(recoveryNodeID, request.RunId):
+				response.PendingShards = append(response.PendingShards, r.group)
+			case w.config.Engine.GetDamage(r.store.space) != nil:
+				response.DamagedShards = append(response.DamagedShards, r.group)
+			default:
+				response.IntactShards = append(response.IntactShards, r.group)
+			}
+		}
+		mutex.Unlock()
+		finish()
+	}, func() { done(response) })
 }
 
 func (r *replica) isWriting() bool {

@@ -22,18 +22,22 @@ type removalVerification struct {
 // verifySpaceFor starts a verification at the first probe from a run of a removed replica, and reports whether it has ended without
 // damage. That replica repeats its probe until then. The result for an earlier run is not used, since it may be arbitrarily old.
 func (r *replica) verifySpaceFor(probe *wire.RaftMessage) bool {
-	storage, nodeID := r.worker.config.Engine, keyspace.GetNodeID(probe.From)
+	return r.pollVerification(keyspace.GetNodeID(probe.From), probe.RunId) && r.worker.config.Engine.GetDamage(r.store.space) == nil
+}
+
+// pollVerification starts a verification of the space at the first call with nodeID and runID, and reports whether it has ended.
+func (r *replica) pollVerification(nodeID uint32, runID uint64) bool {
 	verification, found := r.damage.verifications[nodeID]
-	if !found || verification.runID != probe.RunId {
+	if !found || verification.runID != runID {
 		if r.damage.verifications == nil {
 			r.damage.verifications = map[uint32]removalVerification{}
 		}
-		verification = removalVerification{runID: probe.RunId, done: storage.VerifySpace(r.store.space)}
+		verification = removalVerification{runID: runID, done: r.worker.config.Engine.VerifySpace(r.store.space)}
 		r.damage.verifications[nodeID] = verification
 	}
 	select {
 	case <-verification.done:
-		return storage.GetDamage(r.store.space) == nil
+		return true
 	default:
 		return false
 	}

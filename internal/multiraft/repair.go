@@ -23,7 +23,7 @@ type damage struct {
 	dueIndex uint64
 	// source serves the assembly of the leader, also while this replica is intact.
 	source recordSource
-	// verifications holds the latest verification of the space for each node with a removed replica.
+	// verifications holds the latest verification of the space for each node with a removed replica, and for recoveryNodeID.
 	verifications map[uint32]removalVerification
 	// hasIntactMember means that a member has verified its space and confirmed the removal of this replica.
 	hasIntactMember bool

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // Node 1 has the only data, and node 2 cannot receive a copy. See journal/bug-failed-copy-blocks-recover.md.
@@ -75,13 +73,27 @@ func TestRecoverReportsNoSuccessBesideUnreadDamage(t *testing.T) {
 	c.scheduler.Advance(10 * time.Second)
 	c.stopNode(crashed)
 	c.damageCheckpoint(source)
-	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), crashed, demoted))
-	var violation error
-	if err == nil {
-		c.waitForStatus(func(status *wire.ClusterStatus) bool {
-			return slices.ContainsFunc(status.Shards[0].Replicas, func(replica *wire.ReplicaStatus) bool { return replica.Damage != "" })
-		})
-		violation = errors.New("the recovery has reported no loss, although the only replica of shard 1 is damaged")
-	}
-	knownbug.Expect(t, violation)
+	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{IsDryRun: true}), crashed, demoted))
+	require.NoError(t, err)
+	require.Equal(t, []keyspace.GroupID{1}, result.UnverifiedShards)
+	_, err = c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), crashed, demoted))
+	var failure *generation.VerificationError
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, []keyspace.GroupID{1}, failure.DamagedShards)
+	require.ErrorContains(t, err, "keep their data directories")
+	require.NotContains(t, err.Error(), "unfinished")
+}
+
+func TestRecoverReportsAnOnlyCopyWhoseNodeStopsAnswering(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.stopNode(2)
+	run := c.startRecovery(c.confirmAllNodes(generation.Config{AcceptsDataLoss: true}), 2, 3)
+	c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetRecovery().GetVerify() != nil }
+	c.scheduler.Advance(10 * time.Second)
+	require.False(t, run.isDone)
+	require.Equal(t, "old", c.readValue(), "the shard must serve during the verification")
+	c.scheduler.Advance(time.Minute)
+	var failure *generation.VerificationError
+	require.ErrorAs(t, run.err, &failure)
+	require.Equal(t, []keyspace.GroupID{1}, failure.UnverifiedShards)
 }

@@ -46,6 +46,12 @@ func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
 		call.Fail(rpc.Errorf(wire.ErrorCode_UNAVAILABLE, "the node is storing its identity"))
 	case request.GetInspect():
 		n.inspect(host, replyWith)
+	case request.GetVerify() != nil:
+		host.VerifyShards(request.GetVerify(), func(response *wire.VerifyShardsResponse) {
+			n.loop.Post(func() {
+				call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Verification{Verification: response}})
+			})
+		})
 	case request.GetFreeze().GetPromise() != nil:
 		n.handleFreeze(call, host, request.GetFreeze(), replyWith)
 	case request.GetRevoke() != nil:

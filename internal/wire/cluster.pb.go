@@ -1441,6 +1441,7 @@ type AdminResponse struct {
 	//	*AdminResponse_Probe
 	//	*AdminResponse_NodeReport
 	//	*AdminResponse_Inspection
+	//	*AdminResponse_Verification
 	//	*AdminResponse_Checksum
 	//	*AdminResponse_Report
 	//	*AdminResponse_ClusterMap
@@ -1514,6 +1515,15 @@ func (x *AdminResponse) GetInspection() *NodeInspection {
 	return nil
 }
 
+func (x *AdminResponse) GetVerification() *VerifyShardsResponse {
+	if x != nil {
+		if x, ok := x.Body.(*AdminResponse_Verification); ok {
+			return x.Verification
+		}
+	}
+	return nil
+}
+
 func (x *AdminResponse) GetChecksum() *ChecksumPage {
 	if x != nil {
 		if x, ok := x.Body.(*AdminResponse_Checksum); ok {
@@ -1566,6 +1576,10 @@ type AdminResponse_Inspection struct {
 	Inspection *NodeInspection `protobuf:"bytes,50,opt,name=inspection,proto3,oneof"`
 }
 
+type AdminResponse_Verification struct {
+	Verification *VerifyShardsResponse `protobuf:"bytes,51,opt,name=verification,proto3,oneof"`
+}
+
 type AdminResponse_Checksum struct {
 	Checksum *ChecksumPage `protobuf:"bytes,4,opt,name=checksum,proto3,oneof"`
 }
@@ -1588,6 +1602,8 @@ func (*AdminResponse_Probe) isAdminResponse_Body() {}
 func (*AdminResponse_NodeReport) isAdminResponse_Body() {}
 
 func (*AdminResponse_Inspection) isAdminResponse_Body() {}
+
+func (*AdminResponse_Verification) isAdminResponse_Body() {}
 
 func (*AdminResponse_Checksum) isAdminResponse_Body() {}
 
@@ -2876,6 +2892,7 @@ type RecoveryRequest struct {
 	//	*RecoveryRequest_Start
 	//	*RecoveryRequest_Renew
 	//	*RecoveryRequest_Revoke
+	//	*RecoveryRequest_Verify
 	Step          isRecoveryRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2972,6 +2989,15 @@ func (x *RecoveryRequest) GetRevoke() *GenerationPromise {
 	return nil
 }
 
+func (x *RecoveryRequest) GetVerify() *VerifyShardsRequest {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryRequest_Verify); ok {
+			return x.Verify
+		}
+	}
+	return nil
+}
+
 type isRecoveryRequest_Step interface {
 	isRecoveryRequest_Step()
 }
@@ -3004,6 +3030,11 @@ type RecoveryRequest_Revoke struct {
 	Revoke *GenerationPromise `protobuf:"bytes,6,opt,name=revoke,proto3,oneof"`
 }
 
+type RecoveryRequest_Verify struct {
+	// Only for a node that supports cluster version 5.
+	Verify *VerifyShardsRequest `protobuf:"bytes,7,opt,name=verify,proto3,oneof"`
+}
+
 func (*RecoveryRequest_Inspect) isRecoveryRequest_Step() {}
 
 func (*RecoveryRequest_Freeze) isRecoveryRequest_Step() {}
@@ -3015,6 +3046,8 @@ func (*RecoveryRequest_Start) isRecoveryRequest_Step() {}
 func (*RecoveryRequest_Renew) isRecoveryRequest_Step() {}
 
 func (*RecoveryRequest_Revoke) isRecoveryRequest_Step() {}
+
+func (*RecoveryRequest_Verify) isRecoveryRequest_Step() {}
 
 // NodeInspection has only report.process_id if the node is not initialized.
 type NodeInspection struct {
@@ -4202,14 +4235,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	" \x01(\v2%.primakv.wire.GetClusterStatusRequestH\x00R\x10getClusterStatus\x12G\n" +
 	"\x0fupdate_recovery\x183 \x01(\v2\x1c.primakv.wire.RecoveryUpdateH\x00R\x0eupdateRecovery\x12Q\n" +
 	"\x10finalize_upgrade\x18Z \x01(\v2$.primakv.wire.FinalizeUpgradeRequestH\x00R\x0ffinalizeUpgradeB\x06\n" +
-	"\x04body\"\xbe\x03\n" +
+	"\x04body\"\x88\x04\n" +
 	"\rAdminResponse\x123\n" +
 	"\x05probe\x18\x01 \x01(\v2\x1b.primakv.wire.ProbeResponseH\x00R\x05probe\x12;\n" +
 	"\vnode_report\x18\x02 \x01(\v2\x18.primakv.wire.NodeReportH\x00R\n" +
 	"nodeReport\x12>\n" +
 	"\n" +
 	"inspection\x182 \x01(\v2\x1c.primakv.wire.NodeInspectionH\x00R\n" +
-	"inspection\x128\n" +
+	"inspection\x12H\n" +
+	"\fverification\x183 \x01(\v2\".primakv.wire.VerifyShardsResponseH\x00R\fverification\x128\n" +
 	"\bchecksum\x18\x04 \x01(\v2\x1a.primakv.wire.ChecksumPageH\x00R\bchecksum\x126\n" +
 	"\x06report\x18\x05 \x01(\v2\x1c.primakv.wire.ReportResponseH\x00R\x06report\x12;\n" +
 	"\vcluster_map\x18\x06 \x01(\v2\x18.primakv.wire.ClusterMapH\x00R\n" +
@@ -4329,14 +4363,15 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\aversion\x18Z \x01(\v2\x19.primakv.wire.NodeVersionR\aversion\"]\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12-\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"\xdd\x02\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.primakv.wire.NodeStateR\x05state\"\x9a\x03\n" +
 	"\x0fRecoveryRequest\x12\x1a\n" +
 	"\ainspect\x18\x01 \x01(\bH\x00R\ainspect\x125\n" +
 	"\x06freeze\x18\x02 \x01(\v2\x1b.primakv.wire.FreezeRequestH\x00R\x06freeze\x12=\n" +
 	"\bwithdraw\x18\x03 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\bwithdraw\x12<\n" +
 	"\x05start\x18\x04 \x01(\v2$.primakv.wire.StartGenerationRequestH\x00R\x05start\x127\n" +
 	"\x05renew\x18\x05 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\x05renew\x129\n" +
-	"\x06revoke\x18\x06 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\x06revokeB\x06\n" +
+	"\x06revoke\x18\x06 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\x06revoke\x12;\n" +
+	"\x06verify\x18\a \x01(\v2!.primakv.wire.VerifyShardsRequestH\x00R\x06verifyB\x06\n" +
 	"\x04step\"\xe8\x01\n" +
 	"\x0eNodeInspection\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.primakv.wire.NodeReportR\x06report\x129\n" +
@@ -4518,16 +4553,18 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*LossReport)(nil),               // 51: primakv.wire.LossReport
 	(*RecoveryUpdate)(nil),           // 52: primakv.wire.RecoveryUpdate
 	(*FinalizeUpgradeRequest)(nil),   // 53: primakv.wire.FinalizeUpgradeRequest
-	(*NodeVersion)(nil),              // 54: primakv.wire.NodeVersion
-	(*GenerationPromise)(nil),        // 55: primakv.wire.GenerationPromise
-	(*FreezeRequest)(nil),            // 56: primakv.wire.FreezeRequest
-	(*DiskSpace)(nil),                // 57: primakv.wire.DiskSpace
-	(*NodeHealth)(nil),               // 58: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 59: primakv.wire.ReplicaStatus
-	(*ReplicaLog)(nil),               // 60: primakv.wire.ReplicaLog
-	(*GroupRestart)(nil),             // 61: primakv.wire.GroupRestart
-	(*UpgradeStatus)(nil),            // 62: primakv.wire.UpgradeStatus
-	(*LossReports)(nil),              // 63: primakv.wire.LossReports
+	(*VerifyShardsResponse)(nil),     // 54: primakv.wire.VerifyShardsResponse
+	(*NodeVersion)(nil),              // 55: primakv.wire.NodeVersion
+	(*GenerationPromise)(nil),        // 56: primakv.wire.GenerationPromise
+	(*FreezeRequest)(nil),            // 57: primakv.wire.FreezeRequest
+	(*DiskSpace)(nil),                // 58: primakv.wire.DiskSpace
+	(*NodeHealth)(nil),               // 59: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 60: primakv.wire.ReplicaStatus
+	(*VerifyShardsRequest)(nil),      // 61: primakv.wire.VerifyShardsRequest
+	(*ReplicaLog)(nil),               // 62: primakv.wire.ReplicaLog
+	(*GroupRestart)(nil),             // 63: primakv.wire.GroupRestart
+	(*UpgradeStatus)(nil),            // 64: primakv.wire.UpgradeStatus
+	(*LossReports)(nil),              // 65: primakv.wire.LossReports
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
@@ -4552,74 +4589,76 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	19, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
 	25, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
 	36, // 21: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
-	39, // 22: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
-	32, // 23: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
-	13, // 24: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 25: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
-	2,  // 26: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	54, // 27: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
-	13, // 28: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	2,  // 29: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
-	13, // 30: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 31: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
-	56, // 32: primakv.wire.NodeIdentity.watched_runs:type_name -> primakv.wire.FreezeRequest
-	26, // 33: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	57, // 34: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
-	58, // 35: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	54, // 36: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	59, // 37: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
-	27, // 38: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
-	28, // 39: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
-	30, // 40: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
-	31, // 41: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
-	29, // 42: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
-	29, // 43: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
-	29, // 44: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
-	11, // 45: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
-	13, // 46: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	54, // 47: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
-	1,  // 48: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	56, // 49: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
-	55, // 50: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
-	37, // 51: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
-	55, // 52: primakv.wire.RecoveryRequest.renew:type_name -> primakv.wire.GenerationPromise
-	55, // 53: primakv.wire.RecoveryRequest.revoke:type_name -> primakv.wire.GenerationPromise
-	25, // 54: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
-	13, // 55: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 56: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
-	60, // 57: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	55, // 58: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	13, // 59: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	61, // 60: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	42, // 61: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	43, // 62: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	43, // 63: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	11, // 64: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	44, // 65: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	62, // 66: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	51, // 67: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 68: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	58, // 69: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	57, // 70: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
-	54, // 71: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	59, // 72: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	27, // 73: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	13, // 74: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	48, // 75: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 76: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	46, // 77: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	63, // 78: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	47, // 79: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	11, // 80: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	49, // 81: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	49, // 82: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	7,  // 83: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	49, // 84: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	54, // 22: primakv.wire.AdminResponse.verification:type_name -> primakv.wire.VerifyShardsResponse
+	39, // 23: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	32, // 24: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
+	13, // 25: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	41, // 26: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	2,  // 27: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
+	55, // 28: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
+	13, // 29: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	2,  // 30: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
+	13, // 31: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
+	56, // 32: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
+	57, // 33: primakv.wire.NodeIdentity.watched_runs:type_name -> primakv.wire.FreezeRequest
+	26, // 34: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
+	58, // 35: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
+	59, // 36: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	55, // 37: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	60, // 38: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	27, // 39: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
+	28, // 40: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
+	30, // 41: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
+	31, // 42: primakv.wire.ShardReport.contended_keys:type_name -> primakv.wire.ContendedKey
+	29, // 43: primakv.wire.OldLock.key:type_name -> primakv.wire.KeyPrefix
+	29, // 44: primakv.wire.OldLock.primary:type_name -> primakv.wire.KeyPrefix
+	29, // 45: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
+	11, // 46: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
+	13, // 47: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
+	55, // 48: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 49: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	57, // 50: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
+	56, // 51: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
+	37, // 52: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
+	56, // 53: primakv.wire.RecoveryRequest.renew:type_name -> primakv.wire.GenerationPromise
+	56, // 54: primakv.wire.RecoveryRequest.revoke:type_name -> primakv.wire.GenerationPromise
+	61, // 55: primakv.wire.RecoveryRequest.verify:type_name -> primakv.wire.VerifyShardsRequest
+	25, // 56: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	13, // 57: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	56, // 58: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	62, // 59: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	56, // 60: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	13, // 61: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	63, // 62: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	42, // 63: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	43, // 64: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	43, // 65: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 66: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	44, // 67: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	64, // 68: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	51, // 69: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 70: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	59, // 71: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	58, // 72: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	55, // 73: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	60, // 74: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 75: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 76: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	48, // 77: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 78: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	46, // 79: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	65, // 80: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	47, // 81: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 82: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	49, // 83: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	49, // 84: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	7,  // 85: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	49, // 86: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4652,6 +4691,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminResponse_Probe)(nil),
 		(*AdminResponse_NodeReport)(nil),
 		(*AdminResponse_Inspection)(nil),
+		(*AdminResponse_Verification)(nil),
 		(*AdminResponse_Checksum)(nil),
 		(*AdminResponse_Report)(nil),
 		(*AdminResponse_ClusterMap)(nil),
@@ -4664,6 +4704,7 @@ func file_wire_cluster_proto_init() {
 		(*RecoveryRequest_Start)(nil),
 		(*RecoveryRequest_Renew)(nil),
 		(*RecoveryRequest_Revoke)(nil),
+		(*RecoveryRequest_Verify)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

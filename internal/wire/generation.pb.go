@@ -727,6 +727,120 @@ func (*RecoveryUpdate_AddLossyShards) isRecoveryUpdate_Change() {}
 
 func (*RecoveryUpdate_SkipShards) isRecoveryUpdate_Change() {}
 
+// VerifyShardsRequest makes a node read all tables of its replicas of shards, once per run_id. It is answered at once with the progress.
+type VerifyShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunId         uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyShardsRequest) Reset() {
+	*x = VerifyShardsRequest{}
+	mi := &file_wire_generation_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyShardsRequest) ProtoMessage() {}
+
+func (x *VerifyShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_generation_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyShardsRequest.ProtoReflect.Descriptor instead.
+func (*VerifyShardsRequest) Descriptor() ([]byte, []int) {
+	return file_wire_generation_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VerifyShardsRequest) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *VerifyShardsRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// VerifyShardsResponse omits the shards of which the node has no data.
+type VerifyShardsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PendingShards []uint32               `protobuf:"varint,1,rep,packed,name=pending_shards,json=pendingShards,proto3" json:"pending_shards,omitempty"`
+	IntactShards  []uint32               `protobuf:"varint,2,rep,packed,name=intact_shards,json=intactShards,proto3" json:"intact_shards,omitempty"`
+	DamagedShards []uint32               `protobuf:"varint,3,rep,packed,name=damaged_shards,json=damagedShards,proto3" json:"damaged_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyShardsResponse) Reset() {
+	*x = VerifyShardsResponse{}
+	mi := &file_wire_generation_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyShardsResponse) ProtoMessage() {}
+
+func (x *VerifyShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_generation_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyShardsResponse.ProtoReflect.Descriptor instead.
+func (*VerifyShardsResponse) Descriptor() ([]byte, []int) {
+	return file_wire_generation_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *VerifyShardsResponse) GetPendingShards() []uint32 {
+	if x != nil {
+		return x.PendingShards
+	}
+	return nil
+}
+
+func (x *VerifyShardsResponse) GetIntactShards() []uint32 {
+	if x != nil {
+		return x.IntactShards
+	}
+	return nil
+}
+
+func (x *VerifyShardsResponse) GetDamagedShards() []uint32 {
+	if x != nil {
+		return x.DamagedShards
+	}
+	return nil
+}
+
 type ShardList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -736,7 +850,7 @@ type ShardList struct {
 
 func (x *ShardList) Reset() {
 	*x = ShardList{}
-	mi := &file_wire_generation_proto_msgTypes[9]
+	mi := &file_wire_generation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +862,7 @@ func (x *ShardList) String() string {
 func (*ShardList) ProtoMessage() {}
 
 func (x *ShardList) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[9]
+	mi := &file_wire_generation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +875,7 @@ func (x *ShardList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
 func (*ShardList) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{9}
+	return file_wire_generation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardList) GetShards() []uint32 {
@@ -788,7 +902,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_wire_generation_proto_msgTypes[10]
+	mi := &file_wire_generation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +914,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[10]
+	mi := &file_wire_generation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +927,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{10}
+	return file_wire_generation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LossReport) GetGeneration() uint64 {
@@ -871,7 +985,7 @@ type ShardLoss struct {
 
 func (x *ShardLoss) Reset() {
 	*x = ShardLoss{}
-	mi := &file_wire_generation_proto_msgTypes[11]
+	mi := &file_wire_generation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +997,7 @@ func (x *ShardLoss) String() string {
 func (*ShardLoss) ProtoMessage() {}
 
 func (x *ShardLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[11]
+	mi := &file_wire_generation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1010,7 @@ func (x *ShardLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoss.ProtoReflect.Descriptor instead.
 func (*ShardLoss) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{11}
+	return file_wire_generation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardLoss) GetShard() uint32 {
@@ -929,7 +1043,7 @@ type LossReports struct {
 
 func (x *LossReports) Reset() {
 	*x = LossReports{}
-	mi := &file_wire_generation_proto_msgTypes[12]
+	mi := &file_wire_generation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1055,7 @@ func (x *LossReports) String() string {
 func (*LossReports) ProtoMessage() {}
 
 func (x *LossReports) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_generation_proto_msgTypes[12]
+	mi := &file_wire_generation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1068,7 @@ func (x *LossReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReports.ProtoReflect.Descriptor instead.
 func (*LossReports) Descriptor() ([]byte, []int) {
-	return file_wire_generation_proto_rawDescGZIP(), []int{12}
+	return file_wire_generation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LossReports) GetReports() []*LossReport {
@@ -1030,7 +1144,14 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x10add_lossy_shards\x18\x05 \x01(\v2\x17.primakv.wire.ShardListH\x00R\x0eaddLossyShards\x12:\n" +
 	"\vskip_shards\x18\x06 \x01(\v2\x17.primakv.wire.ShardListH\x00R\n" +
 	"skipShardsB\b\n" +
-	"\x06change\"#\n" +
+	"\x06change\"D\n" +
+	"\x13VerifyShardsRequest\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x89\x01\n" +
+	"\x14VerifyShardsResponse\x12%\n" +
+	"\x0epending_shards\x18\x01 \x03(\rR\rpendingShards\x12#\n" +
+	"\rintact_shards\x18\x02 \x03(\rR\fintactShards\x12%\n" +
+	"\x0edamaged_shards\x18\x03 \x03(\rR\rdamagedShards\"#\n" +
 	"\tShardList\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x84\x02\n" +
 	"\n" +
@@ -1062,22 +1183,24 @@ func file_wire_generation_proto_rawDescGZIP() []byte {
 	return file_wire_generation_proto_rawDescData
 }
 
-var file_wire_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_wire_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_generation_proto_goTypes = []any{
-	(*GenerationPromise)(nil), // 0: primakv.wire.GenerationPromise
-	(*FreezeRequest)(nil),     // 1: primakv.wire.FreezeRequest
-	(*SurvivorProcess)(nil),   // 2: primakv.wire.SurvivorProcess
-	(*ReplicaLog)(nil),        // 3: primakv.wire.ReplicaLog
-	(*LogPosition)(nil),       // 4: primakv.wire.LogPosition
-	(*VoterSet)(nil),          // 5: primakv.wire.VoterSet
-	(*GroupRestart)(nil),      // 6: primakv.wire.GroupRestart
-	(*PendingRecovery)(nil),   // 7: primakv.wire.PendingRecovery
-	(*RecoveryUpdate)(nil),    // 8: primakv.wire.RecoveryUpdate
-	(*ShardList)(nil),         // 9: primakv.wire.ShardList
-	(*LossReport)(nil),        // 10: primakv.wire.LossReport
-	(*ShardLoss)(nil),         // 11: primakv.wire.ShardLoss
-	(*LossReports)(nil),       // 12: primakv.wire.LossReports
-	(*PartialTxn)(nil),        // 13: primakv.wire.PartialTxn
+	(*GenerationPromise)(nil),    // 0: primakv.wire.GenerationPromise
+	(*FreezeRequest)(nil),        // 1: primakv.wire.FreezeRequest
+	(*SurvivorProcess)(nil),      // 2: primakv.wire.SurvivorProcess
+	(*ReplicaLog)(nil),           // 3: primakv.wire.ReplicaLog
+	(*LogPosition)(nil),          // 4: primakv.wire.LogPosition
+	(*VoterSet)(nil),             // 5: primakv.wire.VoterSet
+	(*GroupRestart)(nil),         // 6: primakv.wire.GroupRestart
+	(*PendingRecovery)(nil),      // 7: primakv.wire.PendingRecovery
+	(*RecoveryUpdate)(nil),       // 8: primakv.wire.RecoveryUpdate
+	(*VerifyShardsRequest)(nil),  // 9: primakv.wire.VerifyShardsRequest
+	(*VerifyShardsResponse)(nil), // 10: primakv.wire.VerifyShardsResponse
+	(*ShardList)(nil),            // 11: primakv.wire.ShardList
+	(*LossReport)(nil),           // 12: primakv.wire.LossReport
+	(*ShardLoss)(nil),            // 13: primakv.wire.ShardLoss
+	(*LossReports)(nil),          // 14: primakv.wire.LossReports
+	(*PartialTxn)(nil),           // 15: primakv.wire.PartialTxn
 }
 var file_wire_generation_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.FreezeRequest.promise:type_name -> primakv.wire.GenerationPromise
@@ -1087,12 +1210,12 @@ var file_wire_generation_proto_depIdxs = []int32{
 	4,  // 4: primakv.wire.ReplicaLog.last:type_name -> primakv.wire.LogPosition
 	5,  // 5: primakv.wire.ReplicaLog.voter_sets:type_name -> primakv.wire.VoterSet
 	4,  // 6: primakv.wire.ReplicaLog.replicated:type_name -> primakv.wire.LogPosition
-	10, // 7: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
-	9,  // 8: primakv.wire.RecoveryUpdate.add_lossy_shards:type_name -> primakv.wire.ShardList
-	9,  // 9: primakv.wire.RecoveryUpdate.skip_shards:type_name -> primakv.wire.ShardList
-	11, // 10: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
-	13, // 11: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
-	10, // 12: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
+	12, // 7: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
+	11, // 8: primakv.wire.RecoveryUpdate.add_lossy_shards:type_name -> primakv.wire.ShardList
+	11, // 9: primakv.wire.RecoveryUpdate.skip_shards:type_name -> primakv.wire.ShardList
+	13, // 10: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
+	15, // 11: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
+	12, // 12: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1119,7 +1242,7 @@ func file_wire_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_generation_proto_rawDesc), len(file_wire_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
