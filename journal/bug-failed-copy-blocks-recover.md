@@ -46,5 +46,5 @@ the default timeout would end every run. The price is that the lost node is reti
 The tester's script and its control pass. In the same scenario on real processes, the retired directory, recovered in isolation, returned 30 of 30 keys, and writing those keys to the cluster made them readable.
 A survivor of c4ec086 gave exit code 0 and the warning.
 
-**Limits.** Shards with two readable copies are not verified, nor is the metadata group. A repeated command finds nothing to recover, and does not verify again.
+**Limits.** Shards with two readable copies are not verified, nor is the metadata group. A repeated command finds nothing to recover, and does not verify again (`TestRepeatedRecoverReportsNoSuccessBesideADamagedOnlyCopy`, an expected failure).
 `status` shows the damage, but still advises waiting for an intact replica when there is none.

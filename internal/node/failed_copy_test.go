@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // Node 1 has the only data, and node 2 cannot receive a copy. See journal/bug-failed-copy-blocks-recover.md.
@@ -64,15 +66,31 @@ func TestRecoverNamesTheDamageThatItsSnapshotFinds(t *testing.T) {
 	require.ErrorContains(t, err, "damaged tables keep shard 1 closed")
 }
 
-// The crashed node has the only intact copy, and no read has reached the damage on the survivor.
-func TestRecoverReportsNoSuccessBesideUnreadDamage(t *testing.T) {
-	c := startCluster(t, 4, 1, Config{Timing: multiraft.Timing{LogRetentionBytes: 2000}})
+// startClusterWithUnreadDamage leaves the only intact copy on the crashed node. No read has reached the damage on the survivor.
+func startClusterWithUnreadDamage(t *testing.T) (c *cluster, crashed, demoted int) {
+	c = startCluster(t, 4, 1, Config{Timing: multiraft.Timing{LogRetentionBytes: 2000}})
 	source, crashed, demoted := c.listShardMembers()
 	c.writeUntilLogTruncation()
 	c.stopNode(demoted)
 	c.scheduler.Advance(10 * time.Second)
 	c.stopNode(crashed)
 	c.damageCheckpoint(source)
+	return c, crashed, demoted
+}
+
+func TestRepeatedRecoverReportsNoSuccessBesideADamagedOnlyCopy(t *testing.T) {
+	c, crashed, demoted := startClusterWithUnreadDamage(t)
+	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), crashed, demoted))
+	require.ErrorAs(t, err, new(*generation.VerificationError))
+	var violation error
+	if _, err := c.finishRecovery(c.startRecovery(generation.Config{}, crashed, demoted)); err == nil {
+		violation = errors.New("the repeated recovery has succeeded, although the only replica of shard 1 is damaged")
+	}
+	knownbug.Expect(t, violation)
+}
+
+func TestRecoverReportsNoSuccessBesideUnreadDamage(t *testing.T) {
+	c, crashed, demoted := startClusterWithUnreadDamage(t)
 	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{IsDryRun: true}), crashed, demoted))
 	require.NoError(t, err)
 	require.Equal(t, []keyspace.GroupID{1}, result.UnverifiedShards)
