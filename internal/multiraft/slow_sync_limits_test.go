@@ -40,3 +40,19 @@ func TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica(t *testing.T) {
 	c.Advance(2 * writeLatency)
 	c.write(0, 1)
 }
+
+// See "What remains" in journal/bug-slow-syncs-stop-cross-shard-commits.md.
+func TestSlowLeaderKeepsItsLeadershipIfTheQuorumNeedsItsDisk(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.crash(3)
+	c.writeEverySecond(10)
+	require.EqualValues(t, 1, c.findLeader(0))
+	term := c.getReplica(1, 0).store.term
+	c.getNode(1).syncDelay = 3 * time.Second // Two syncs of 1.5 s.
+	c.writeEverySecond(60)
+	var violation error
+	if lastTerm := c.getReplica(1, 0).store.term; lastTerm != term {
+		violation = fmt.Errorf("the term rose from %d to %d, although each commit needs the disk of node 1", term, lastTerm)
+	}
+	knownbug.Expect(t, violation)
+}
