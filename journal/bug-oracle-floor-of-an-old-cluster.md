@@ -14,10 +14,11 @@ The previous release uses the field in the same ways, so the change needs no clu
 
 **Cost.** One change of the map per 550 billion timestamps.
 
-**Limits.** These have no test.
+**Limits.** Only the second has a test.
 
 - The skip is an allowance and no proof: the oracle must have advanced by less than about 2.9 x 2^50 since the survivors' newest map, which is 145 days at a million timestamps per second.
-- The floor does not advance while the previous release leads the group.
+- The floor does not advance while the previous release leads the group, so a `recover` after the loss of all its replicas before the upgrade can reuse timestamps.
+  `TestOracleRepeatsNoTimestampAfterTheLossOfAllMetadataReplicasBeforeTheUpgrade` is an expected failure. It resets the floor in the survivors' maps instead of running that release.
 - Two recoveries that share no survivor [can overlap](bug-timestamps-reused-after-recover.md), now also if only the first one's map has the latest floor.
 
 **Tests.** `TestOracleOfAnOldClusterRepeatsNoTimestampAfterTheLossOfAllMetadataReplicas` and `TestOracleOfAnOldClusterSkipsARecoveryThatOnlyLostNodesKnow` both failed with a lower timestamp.
