@@ -6,7 +6,7 @@
 
 **Cause.** A learner gets the leader's last checkpoint, which can precede a fence that all members of that time acknowledged. Its log then ends before the fence, like that of an old copy.
 
-**Fix.** A replica reports its unfinished rebuild apart from other lost state, and then proves nothing about its node. It still does not count as intact.
+**Fix.** A replica reports its unfinished rebuild apart from other lost state, and then proves nothing about its node. It still does not count as intact. That exemption was [too wide](bug-copy-of-a-rebuild-refutes-no-confirmation.md).
 Exempting all learners would have been simpler, but a node that returns on an old copy has usually been demoted to one.
 
 **Test.** `TestLearnerThatCatchesUpRefutesNoConfirmation` failed before.

@@ -76,7 +76,7 @@ func (d diagnoser) adviseConfirmation(command string) string {
 }
 
 // listRolledBackNodes returns, in ascending order, the nodes whose confirmation `primakv recover` ignores: those of the members
-// whose logs end before the fence of their group's latest replica, unless they are being rebuilt.
+// that the fence of their group's latest replica proves to be rolled back.
 func listRolledBackNodes(status *wire.ClusterStatus) (nodeIDs []uint32) {
 	for _, group := range ListGroups(status) {
 		latest := findLatestReplica(group)
@@ -84,13 +84,20 @@ func listRolledBackNodes(status *wire.ClusterStatus) (nodeIDs []uint32) {
 		for _, replica := range group.Replicas {
 			last := &wire.LogPosition{Term: replica.LastTerm, Index: replica.LastIndex}
 			// The report of a replica that is trusted may merely be older than that of latest.
-			if replica.Recovering && replica.LastIndex > 0 && !replica.HasUnfinishedRebuild &&
-				slices.Contains(latest.GetMemberReplicaIds(), replica.ReplicaId) && EndsBeforeFence(last, replicated) {
+			if replica.Recovering && replica.LastIndex > 0 && slices.Contains(latest.GetMemberReplicaIds(), replica.ReplicaId) &&
+				IsRolledBack(replica.ReplicaId, replica.HasUnfinishedRebuild, last, replicated) {
 				nodeIDs = append(nodeIDs, keyspace.GetNodeID(replica.ReplicaId))
 			}
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(nodeIDs)))
+}
+
+// IsRolledBack reports whether the member replicaID, whose log ends at last, has acknowledged the fence replicated and lost it since.
+// A member that was added after that entry has never acknowledged it, unless it has finished its rebuild.
+func IsRolledBack(replicaID uint64, hasUnfinishedRebuild bool, last, replicated *wire.LogPosition) bool {
+	isAddedAfterFence := keyspace.GetIncarnation(replicaID) > replicated.GetIndex()
+	return (!hasUnfinishedRebuild || !isAddedAfterFence) && EndsBeforeFence(last, replicated)
 }
 
 // EndsBeforeFence reports whether a log that ends at last lacks the entry at replicated, which every member has acknowledged.

@@ -50,8 +50,8 @@ func PlanGroup(replicas []Replica) GroupPlan {
 	}
 	plan.Restart = &wire.GroupRestart{Group: plan.Source.Group, SourceReplicaId: plan.Source.ReplicaId}
 	for _, replica := range replicas {
-		// A learner may have joined after the fence. Until it has caught up, it is never intact, but proves nothing about its disk.
-		if slices.Contains(plan.Source.Members, replica.ReplicaId) && !replica.HasUnfinishedRebuild && isBehindFence(replica, []Replica{plan.Source}) {
+		if slices.Contains(plan.Source.Members, replica.ReplicaId) &&
+			clusterstatus.IsRolledBack(replica.ReplicaId, replica.HasUnfinishedRebuild, replica.Last, plan.Source.Replicated) {
 			plan.RolledBackNodeIDs = append(plan.RolledBackNodeIDs, keyspace.GetNodeID(replica.ReplicaId))
 		}
 		if replica == plan.Source || slices.Contains(plan.Source.Members, replica.ReplicaId) && !lacksEntry(plan.Source.ReplicaLog, replica.Committed) {

@@ -13,9 +13,10 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// The learners of a drain have a checkpoint from before the fences of a rolling restart, and none of the later entries.
-func TestLearnerThatCatchesUpRefutesNoConfirmation(t *testing.T) {
-	const nodeCount, drained = 4, 4
+// startStalledDrain returns 4 nodes. The learners of the drain of node drained have a checkpoint from before the fences
+// of a rolling restart, and receive no later entry until dropsRaftMessage is reset.
+func startStalledDrain(t *testing.T, drained uint32) *cluster {
+	const nodeCount = 4
 	c := startCluster(t, nodeCount, 8, Config{})
 	c.writeValue("old")
 	for number := 1; number <= nodeCount; number++ {
@@ -35,6 +36,12 @@ func TestLearnerThatCatchesUpRefutesNoConfirmation(t *testing.T) {
 	}
 	c.drainNode(drained)
 	c.scheduler.Advance(5 * time.Second)
+	return c
+}
+
+func TestLearnerThatCatchesUpRefutesNoConfirmation(t *testing.T) {
+	const drained = 4
+	c := startStalledDrain(t, drained)
 	c.stopNode(drained)
 	for number := 1; number < drained; number++ {
 		c.restartNode(number)
@@ -54,4 +61,30 @@ func TestLearnerThatCatchesUpRefutesNoConfirmation(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.LossyShards)
 	require.Equal(t, "old", c.readValue())
+}
+
+// The copy was taken during the drain. Its learners have since acknowledged the fences of their own rejoins.
+func TestCopyOfAnUnfinishedRebuildRefutesTheConfirmationOfItsNode(t *testing.T) {
+	const drained, dead, stale, lagging = 4, 1, 2, 3
+	c := startStalledDrain(t, drained)
+	staleCopy := c.copyDisk(stale)
+	c.dropsRaftMessage = nil
+	c.scheduler.Advance(10 * time.Second)
+	c.removeNode(drained)
+	c.stopNode(lagging)
+	c.writeValue("new")
+	c.stopNode(dead)
+	c.stopNode(stale)
+	require.NoError(t, c.startNode(stale, staleCopy))
+	c.restartNode(lagging)
+	c.scheduler.Advance(5 * time.Second)
+
+	reports := []*wire.NodeReport{c.getNode(stale).GetStatus().Report, c.getNode(lagging).GetStatus().Report}
+	action := clusterstatus.Assemble(c.getNode(lagging).ClusterMap(), reports).Problems[0].Action
+	assert.Contains(t, action, "the logs on "+getAddress(stale)+" are provably old")
+	config := generation.Config{ClosesLossyShards: true, CurrentNodes: []string{getAddress(stale), getAddress(lagging)}}
+	_, err := c.finishRecovery(c.startRecovery(config, dead))
+	var refusal *generation.DataLossError
+	require.ErrorAs(t, err, &refusal)
+	require.Contains(t, refusal.Shards, keyspace.GroupID(1))
 }
