@@ -9,16 +9,20 @@ With a stale replica, the additional skip for recoveries that only lost nodes kn
 
 **Fix.** The metadata leader raises the floor to the oracle's position whenever it lags by 2^47 (`advanceOracleFloor`), also at the start of its term. The age of the cluster then drops out of the bound.
 
+The previous release never raises the floor, which a review of this fix found. So `NewPlan` first raises it to the highest record floor of the surviving shards (`measureOracleFloorLag`).
+That is at most a safe point, which the oracle has passed, and trails it only by the age of the oldest pin or lock. The nodes report it already, unlike the ends of their leases, so no message changes.
+The increase is rounded down to a multiple of 2^47. An exact one would give two recoveries that share no survivor different floors, and so undo their order.
+
 **Safety.** No leader issues a timestamp below that position. A settlement reads the floor right after a recovery has set it, 2^47 before the next change.
 The previous release uses the field in the same ways, so the change needs no cluster version.
 
 **Cost.** One change of the map per 550 billion timestamps.
 
-**Limits.** Only the second has a test.
+**Limits.** They have no test.
 
-- The skip is an allowance and no proof: the oracle must have advanced by less than about 2.9 x 2^50 since the survivors' newest map, which is 145 days at a million timestamps per second.
-- The floor does not advance while the previous release leads the group, so a `recover` after the loss of all its replicas before the upgrade can reuse timestamps.
-  `TestOracleRepeatsNoTimestampAfterTheLossOfAllMetadataReplicasBeforeTheUpgrade` is an expected failure. It resets the floor in the survivors' maps instead of running that release.
-- Two recoveries that share no survivor [can overlap](bug-timestamps-reused-after-recover.md), now also if only the first one's map has the latest floor.
+- The skip is an allowance and no proof: the oracle must have advanced by less than about 2.9 x 2^50 since the survivors' newest map or record floor, which is 145 days at a million timestamps per second.
+- If no replica of any group survives, and the previous release has always led the metadata group, the skip counts from the last recovery. No commit is then left for a read to miss.
+- Two recoveries that share no survivor [can overlap](bug-timestamps-reused-after-recover.md), now also if only the first one's survivors know the latest floor.
 
 **Tests.** `TestOracleOfAnOldClusterRepeatsNoTimestampAfterTheLossOfAllMetadataReplicas` and `TestOracleOfAnOldClusterSkipsARecoveryThatOnlyLostNodesKnow` both failed with a lower timestamp.
+So did `TestOracleRepeatsNoTimestampAfterTheLossOfAllMetadataReplicasBeforeTheUpgrade`, which resets the floor in the survivors' maps instead of running the previous release.

@@ -29,6 +29,19 @@ func skipLostAllocations(next *wire.ClusterMap, elapsedGenerations uint64) {
 	}
 }
 
+// measureOracleFloorLag returns how far the oracle has provably advanced past the OracleFloor of newest, which a metadata leader of
+// the previous release never raises. A record floor is at most a safe point, and so at most a position that the oracle has had.
+// The result is a multiple of MaxOracleFloorLag, so that two recoveries which do not know of each other mostly skip from one floor.
+func measureOracleFloorLag(newest *wire.ClusterMap, survivors []Survivor) keyspace.Timestamp {
+	position := newest.OracleFloor
+	for _, survivor := range survivors {
+		for _, replica := range survivor.Replicas {
+			position = max(position, replica.RecordFloor)
+		}
+	}
+	return (position - newest.OracleFloor) / keyspace.MaxOracleFloorLag * keyspace.MaxOracleFloorLag
+}
+
 // listCommittedFloors returns the record floor of each shard's source. unfinished is nil, or an earlier recovery, which may have
 // applied entries that no quorum had. Only the floors from before it are valid then, and 0 if it has stored none.
 func listCommittedFloors(shards []GroupPlan, unfinished *wire.PendingRecovery) []keyspace.Timestamp {

@@ -64,6 +64,7 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 		switch isLossy := !groupPlan.IsLossless || !groupPlan.coversGeneration(servedMap); {
 		case group == keyspace.MetadataGroup: // It holds no data of applications, and continues from the nodes' maps and the shards' records.
 			if isLossy {
+				next.OracleFloor += measureOracleFloorLag(newest, survivors)
 				skipLostAllocations(next, generation-newest.Generation)
 			}
 		case slices.Contains(lossyShards, group):

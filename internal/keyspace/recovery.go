@@ -4,6 +4,9 @@ package keyspace
 // or 262,144 read leases.
 const RecoveryTimestampSkip Timestamp = 1 << 50
 
+// MaxOracleFloorLag is how far the oracle may advance past the OracleFloor of the cluster map before that follows.
+const MaxOracleFloorLag = RecoveryTimestampSkip / 8
+
 // The high bits of a Raft term are its generation, which is 0 until the cluster's first recovery.
 const generationShift = 24
 

@@ -11,14 +11,11 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// maxOracleFloorLag is how far the oracle may advance past the OracleFloor of the map before that follows.
-const maxOracleFloorLag = keyspace.RecoveryTimestampSkip / 8
-
 // advanceOracleFloor keeps the map's OracleFloor near the oracle. A recovery that lacks the group's log adds its skip to
-// that floor, so the skip must cover only maxOracleFloorLag and the timestamps since the survivors' newest map, at any age
+// that floor, so the skip must cover only MaxOracleFloorLag and the timestamps since the survivors' newest map, at any age
 // of the cluster. No later timestamp is below the oracle's position, so a leader of any release may start from this floor.
 func (l *leader) advanceOracleFloor() {
-	if position := l.oracle.Position(); position > l.latestMap.OracleFloor+maxOracleFloorLag {
+	if position := l.oracle.Position(); position > l.latestMap.OracleFloor+keyspace.MaxOracleFloorLag {
 		l.editMap(func(next *wire.ClusterMap) { next.OracleFloor = position })
 	}
 }

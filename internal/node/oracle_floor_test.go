@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,4 +54,32 @@ func TestOracleOfAnOldClusterSkipsARecoveryThatOnlyLostNodesKnow(t *testing.T) {
 	c.client = c.newClient()
 	c.recoverWithLoss(2, 3)
 	require.Greater(t, c.getTimestamp(), lastLostTS)
+}
+
+// Resetting OracleFloor in the survivors' maps stands for a metadata leader of the previous release, which never advances it.
+func TestOracleRepeatsNoTimestampAfterTheLossOfAllMetadataReplicasBeforeTheUpgrade(t *testing.T) {
+	const nodeCount = 6
+	for _, isRestarted := range []bool{false, true} {
+		c := startCluster(t, nodeCount, 2, Config{})
+		initialFloor := c.getNode(1).ClusterMap().OracleFloor
+		lastLostTS := c.advanceOracle(oldClusterTS)
+		c.scheduler.Advance(30 * time.Second) // The safe point of the shards trails the oracle by the version retention.
+		var members []int
+		for _, nodeID := range c.getNode(1).ClusterMap().Groups[keyspace.MetadataGroup].NodeIds {
+			members = append(members, int(nodeID))
+			c.stopNode(int(nodeID))
+		}
+		for number := 1; number <= nodeCount; number++ {
+			if slices.Contains(members, number) {
+				continue
+			}
+			if isRestarted {
+				c.stopNode(number)
+				c.restartNode(number)
+			}
+			c.getNode(number).ClusterMap().OracleFloor = initialFloor
+		}
+		c.recoverWithLoss(members...)
+		require.Greater(t, c.getTimestamp(), lastLostTS, "isRestarted: %t", isRestarted)
+	}
 }
