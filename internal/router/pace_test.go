@@ -72,3 +72,30 @@ func TestResponseThatWaitedForAnOutageDelaysNoSearch(t *testing.T) {
 	c.Advance(time.Second)
 	requireSuccess(t, reads...)
 }
+
+// The rounds of an almost idle client are far apart, so one that begins at a dead node must still reach the leader.
+func TestSearchRoundFollowsARedirectAfterARefusedConnection(t *testing.T) {
+	for _, addresses := range [][2]string{{"b", "c"}, {"c", "b"}} {
+		dead, leader := addresses[0], addresses[1]
+		for idleRoundCount := range 6 {
+			c := newCluster()
+			c.router = router.New(router.Config{Loop: c, Sender: c, IsClient: true})
+			c.router.SetClusterMap(c.clusterMap)
+			c.nodes[dead].isDown = true
+			c.elect("")
+			reads := c.startReads(1)
+			finishNextRound := func() {
+				for pingCount := c.countSent(isPing); c.countSent(isPing) == pingCount; {
+					c.Advance(oneWayDelay)
+				}
+				c.Advance(10 * oneWayDelay)
+			}
+			for range idleRoundCount + 1 {
+				finishNextRound()
+			}
+			c.elect(leader)
+			finishNextRound()
+			requireSuccess(t, reads...)
+		}
+	}
+}

@@ -27,6 +27,16 @@ const (
 	latencyDecayTicks = 128
 )
 
+// followUp is what the response to a ping may cause before the next round, which may be far off. Each such
+// ping has a lower value than its cause, so stale redirects and refused connections cannot form a busy loop.
+type followUp int
+
+const (
+	followNothing followUp = iota
+	followRedirect
+	followRedirectOrTryNextNode
+)
+
 // checkRoutes advances the searches and reports whether any group's answer is still awaited.
 func (r *Router) checkRoutes(now time.Duration) (isAwaited bool) {
 	for _, route := range r.routes {
@@ -76,10 +86,10 @@ func (r *Router) runSearchRound(route *route) {
 	// successor of a suspected leader, so one of them is then asked in every round.
 	followsRedirect := route.redirect != "" && (route.pingCount%2 == 1 || len(route.addresses) == 0)
 	if followsRedirect {
-		r.pingRedirect(route, true)
+		r.pingRedirect(route, followRedirectOrTryNextNode)
 	}
 	if len(route.addresses) > 0 && (!followsRedirect || route.leader != "") {
-		r.ping(route, route.takeNextAddress(route.leader), true)
+		r.ping(route, route.takeNextAddress(route.leader), followRedirectOrTryNextNode)
 	}
 }
 
@@ -91,15 +101,14 @@ func (rt *route) takeNextAddress(avoided string) string {
 	return rt.addresses[rt.nextAddress%len(rt.addresses)]
 }
 
-func (r *Router) pingRedirect(route *route, mayFollow bool) {
+func (r *Router) pingRedirect(route *route, allowed followUp) {
 	address := route.redirect
 	route.redirect, route.pingedRedirect = "", address
-	r.ping(route, address, mayFollow)
+	r.ping(route, address, allowed)
 }
 
-// ping asks address whether it leads the group. With mayFollow, one redirect is followed at once.
-// A second one waits for the next round, so two stale redirects cannot form a busy loop.
-func (r *Router) ping(route *route, address string, mayFollow bool) {
+// ping asks address whether it leads the group.
+func (r *Router) ping(route *route, address string, allowed followUp) {
 	sentAt := r.loop.Now()
 	if sentAt < route.repingTimes[address] {
 		return
@@ -117,10 +126,10 @@ func (r *Router) ping(route *route, address string, mayFollow bool) {
 			if response.Error.LeaderAddress != "" {
 				r.pingThroughRelay(route, address, response.Error.LeaderAddress)
 			}
-			if mayFollow && route.redirect != "" && route.redirect != route.leader {
-				r.pingRedirect(route, false)
-			} else if mayFollow && response.Error.Code == wire.ErrorCode_UNAVAILABLE && len(route.addresses) > 1 {
-				r.ping(route, route.takeNextAddress(address), false) // The next round may be far off.
+			if allowed >= followRedirect && route.redirect != "" && route.redirect != route.leader {
+				r.pingRedirect(route, followNothing)
+			} else if allowed == followRedirectOrTryNextNode && response.Error.Code == wire.ErrorCode_UNAVAILABLE && len(route.addresses) > 1 {
+				r.ping(route, route.takeNextAddress(address), followRedirect)
 			}
 		}
 	})
