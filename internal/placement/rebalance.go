@@ -168,8 +168,8 @@ func (l *layout) repairMembers(g *group) bool {
 		return false
 	}
 	switch target := l.chooseNode(g, source); {
-	case target != nil && len(g.members) < min(replicaCount, shardReplicaCount):
-		g.addMember(target) // source may be alive after all, and the group must not lose a replica.
+	case target != nil && len(g.members) < shardReplicaCount:
+		g.addMember(target) // source may be draining or alive after all, and the group must not lose a replica.
 	case target != nil:
 		g.replaceMember(source, target)
 	case canShrink(len(g.members)) && slices.ContainsFunc(g.members, func(member *node) bool { return !member.isActive }):

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -111,6 +112,15 @@ func TestGroupWithTooFewReplicasGainsOneBeforeItLosesOne(t *testing.T) {
 	clusterMap.Groups[1].NodeIds = []uint32{1, 2}
 	next := Rebalance(clusterMap, observeSettled(clusterMap, map[uint32]Health{2: Dead}), testMaxMoves)
 	require.ElementsMatch(t, []uint32{1, 2, 3}, next.Groups[1].NodeIds)
+}
+
+// A recovery can leave a group two replicas, and the cluster two active nodes beside a draining one.
+func TestGroupWithTooFewReplicasKeepsADrainingMember(t *testing.T) {
+	clusterMap := topology{3, 1, 1, 1}.createMap()
+	clusterMap.Nodes[1].State = wire.NodeState_DRAINING
+	clusterMap.Groups[keyspace.MetadataGroup].NodeIds = []uint32{2, 3}
+	clusterMap, _ = rebalanceFully(t, clusterMap, nil)
+	require.ElementsMatch(t, []uint32{1, 2, 3}, clusterMap.Groups[keyspace.MetadataGroup].NodeIds)
 }
 
 // Four voters with a dead one tolerate no further failure, whereas three live voters tolerate one.
