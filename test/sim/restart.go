@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
@@ -92,6 +93,11 @@ func (s *simulation) checkRestart() error {
 	}
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	dead, restarted := members[0], members[1]
+	// After a recovery beside a drain, the metadata group can have two replicas until a node joins. Its quorum needs both.
+	if metadataMembers := s.listMembers(keyspace.MetadataGroup); len(metadataMembers) < 3 && slices.Contains(metadataMembers, dead) {
+		s.coverage["restart skipped for a metadata group without redundancy"]++
+		return nil
+	}
 	s.logf("%s dies", dead.address)
 	dead.crash()
 	defer dead.start()
