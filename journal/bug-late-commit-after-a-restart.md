@@ -1,10 +1,28 @@
-# No commit within 3 s of a restart beside a dead node (open)
+# No commit within 3 s of a restart beside a dead node
 
-**Found by** the simulator, in 1 of 10,000 seeds from 203000000 at 42c86b05: seed 203008737. Of 10,000 more from 203100000 at 8cedf57a, seeds 203106728 and 203108991 took 3.1 and 5.0 s; their logs were not read.
-None of the 20,000 had a loss or a wrong answer.
+**Found by** the simulator, in 3 of 20,000 seeds: 203008737, 203106728 and 203108991. None had a loss or a wrong answer.
 
-**How it shows.** All groups have a leader 0.53 s after the restart. The check's transaction scans and writes all shards, and has not succeeded after 3.005 s. Its last attempt fails as too old for the simulator's short retention.
+**Causes.** Traces of all requests at e734bdac showed three.
 
-**Cause.** It is not established. The commit path now has [two more round trips and more syncs](cost-of-version-5.md), which may be all; 11,500 seeds before that change had no such failure. No fix was tried, and the limit of the check is unchanged.
+| cause | seeds | fix | test |
+| --- | --- | --- | --- |
+| A round of a client's search that began at the dead node tried the next one, but did not follow its redirect. The rounds of an almost idle client are 0.3 to 0.8 s apart, and it lost 1.0 and 0.35 s. | the first two | That redirect is followed at once, so a round has up to three pings in sequence instead of two. | `TestSearchRoundFollowsARedirectAfterARefusedConnection` |
+| A recovery left the metadata group two replicas, one on a draining node. With two active nodes, placement moved that replica instead of adding a third, although the drain could not finish. The death of one member then stopped the cluster until it returned. | the third | A group with fewer than three replicas always gains one first. | `TestGroupWithTooFewReplicasKeepsADrainingMember` |
+| The check was wrong. With a retention of 50 ms and syncs of 20 ms, each of its [five split transactions](bug-test-restart-probe-outlasts-its-snapshot.md) takes 110 ms, and often ends with a correct `ErrTxnTooOld`. It then discarded those that had committed. The second seed reported "no commit" after 6 commits on all shards. | the first two | It repeats only the transaction that expired. All five must still commit within the same 3 s. | the measurement below |
 
-**Test.** `TestCommitOfAllShardsFollowsARestartInTime` is an expected failure.
+Both tests fail without their fixes. `TestCommitOfAllShardsFollowsARestartInTime` runs the three seeds, but any change of a message alters their schedules.
+
+**Measured** with 600 seeds of a patched simulator that always has those settings, 4 shards and latencies up to 5 ms, on about 545 restarts:
+
+| build | failed seeds | median, s | p99, s | maximum, s |
+| --- | --- | --- | --- | --- |
+| before | 8 | 1.17 | 3.08 | 3.69 |
+| with the fixes of the search and of placement | 7 | 1.12 | 3.02 | 3.69 |
+| also with that of the check | 0 | 0.99 | 2.00 | 2.42 |
+
+The check was thus the main cause of the failures.
+
+**Wrong guess.** One cause for all three seeds, the [longer commit path](cost-of-version-5.md). That can only have made the expiry more frequent.
+
+**Limit.** If a recovery leaves the metadata group two replicas and the only other node is draining, it has no third until a node joins.
+The check therefore does not kill a member of such a group. That case was found by reading.
