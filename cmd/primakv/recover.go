@@ -32,7 +32,8 @@ current. Name it in --confirm-current only if it was not restored from a copy or
 named in --lost before, and has been ready since it last started on an empty store.
 
 A loss that shows only once the shards have restarted leaves its shards closed, with exit code 1.
-Once the shards serve, it reads each that has only one copy left, and exits with 1 if that is damaged.
+Once the shards serve, it reads a copy of each that has fewer than three, and exits with 1 if all
+of its copies are damaged. A repeated command repeats that check.
 
 With --accept-data-loss it continues without a proof, lists each partly applied transaction that it
 can identify, and leaves a report in "primakv status" until "primakv recover --acknowledge".
@@ -138,14 +139,13 @@ func describePartialTxn(txn *wire.PartialTxn) string {
 
 // describeRecovery takes the result of a run that has succeeded. loss may be nil.
 func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
-	if !summary.IsNeeded {
-		return "all shards serve and no node is lost; nothing was changed"
-	}
 	lines := []string{"the cluster is recovered"}
 	if !summary.IsRecovered {
 		lines[0] = "the cluster can be recovered; nothing was changed"
 	}
 	switch {
+	case !summary.IsNeeded:
+		lines[0] = "all shards serve and no node is lost; nothing was changed"
 	case loss != nil:
 		lines = append(lines, clusterstatus.DescribeLoss(loss)+"; `primakv status` shows this until `primakv recover --acknowledge`")
 	case len(summary.LossyShards) > 0:

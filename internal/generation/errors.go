@@ -3,6 +3,7 @@ package generation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/primakv/primakv/internal/clusterstatus"
@@ -50,8 +51,9 @@ func (e *DataLossError) Error() string {
 		"with either flag, the lost nodes must never run again, because they could serve as a second cluster", clusterstatus.NameGroups(e.Shards), advice)
 }
 
-// VerificationError reports that the recovery is finished, but that the only copies of some shards are not known to be intact.
+// VerificationError reports that the recovery is finished, but that some groups have no copy that is known to be intact.
 type VerificationError struct {
+	// DamagedShards have damage in every current copy. They may include the metadata group.
 	DamagedShards []keyspace.GroupID
 	// UnverifiedShards include those whose verification Cause has interrupted.
 	UnverifiedShards []keyspace.GroupID
@@ -60,9 +62,12 @@ type VerificationError struct {
 
 func (e *VerificationError) Error() string {
 	message := "the shards are open"
-	if len(e.DamagedShards) > 0 {
-		message += fmt.Sprintf("; the only surviving copy of %s has damaged tables, and a lost node may have the only good one: keep the lost nodes stopped, "+
-			"keep their data directories, and copy the unreadable keys from one (see \"To read a retired directory\" in docs/operations.md)", clusterstatus.NameGroups(e.DamagedShards))
+	if shards := subtractShards(e.DamagedShards, []keyspace.GroupID{keyspace.MetadataGroup}); len(shards) > 0 {
+		message += fmt.Sprintf("; every surviving copy of %s has damaged tables, and a lost node may have the only good one: keep the lost nodes stopped, "+
+			"keep their data directories, and copy the keys that stay unreadable from one (see \"To read a retired directory\" in docs/operations.md)", clusterstatus.NameGroups(shards))
+	}
+	if slices.Contains(e.DamagedShards, keyspace.MetadataGroup) {
+		message += "; every surviving copy of the metadata group has damaged tables, so it may not resume after a restart: take a backup now, and follow `primakv status`"
 	}
 	if len(e.UnverifiedShards) > 0 {
 		message += "; " + DescribeUnverifiedShards(e.UnverifiedShards)
@@ -75,6 +80,6 @@ func (e *VerificationError) Error() string {
 
 // DescribeUnverifiedShards returns the advice for Result.UnverifiedShards.
 func DescribeUnverifiedShards(shards []keyspace.GroupID) string {
-	return fmt.Sprintf("the only surviving copy of %s was not checked for damage: keep the lost nodes' data directories "+
-		"until `primakv status` shows a second replica there, and no damage", clusterstatus.NameGroups(shards))
+	return fmt.Sprintf("a surviving copy of %s was not checked for damage: keep the lost nodes' data directories until `primakv status` shows "+
+		"a new replica there and no damage, or until `primakv recover` completes the check", clusterstatus.NameGroups(shards))
 }

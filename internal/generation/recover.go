@@ -6,7 +6,7 @@
 //     old one. The plan is made again. A node that has restarted since step 1 refuses, and the run withdraws its promises.
 //  3. Start. Each node stores the new map and restarts its groups. It accepts only the run that has its latest promise.
 //  4. Seal, audit and settle (package settlement). A shard of a new generation serves nothing until then.
-//  5. Verify. While the shards serve, each that has one readable copy is checked for damage (verification.go).
+//  5. Verify. While the shards serve, one copy of each group that has fewer than three is checked for damage (verification.go).
 //
 // A node drops the Raft messages of other generations, and exits if it learns of a generation that it has not promised.
 //
@@ -64,7 +64,8 @@ type Result struct {
 	RetiredNodes []*wire.Node
 	LossyShards  []keyspace.GroupID // They may have lost acknowledged writes.
 	Loss         *wire.LossReport   // nil unless the run has audited such shards.
-	// UnverifiedShards have one readable copy, which is not verified: the run is dry, or the node is of an earlier release or no longer has it.
+	// UnverifiedShards have fewer than three readable copies, and none is verified: the run is dry, or the nodes are of an earlier
+	// release or no longer have them. They may include the metadata group.
 	UnverifiedShards []keyspace.GroupID
 }
 
@@ -86,7 +87,7 @@ type Run struct {
 	damagedShards    []keyspace.GroupID    // See listDamagedShards.
 	survivors        []*wire.Node
 	pendingAddresses []string                // The nodes that have yet to answer the current step.
-	plan             *Plan                   // nil until the start.
+	plan             *Plan                   // nil until the start, or verifyEarlierRecovery.
 	promise          *wire.GenerationPromise // nil until the freeze, and after its withdrawal.
 	settlement       *settlement.Settlement  // nil until all survivors have started the generation.
 	isSealing        bool                    // The settlement is in its first step.
@@ -142,7 +143,7 @@ func (r *Run) checkPlan() {
 	status := r.assembleStatus()
 	r.damagedShards, r.hasFoundOpenShard = listDamagedShards(status), hasOpenShard(status)
 	if r.result.IsNeeded = r.isNeeded(status); !r.result.IsNeeded {
-		r.finish(nil)
+		r.verifyEarlierRecovery()
 		return
 	}
 	generation := max(r.findLatestGeneration()+1, uint64(max(r.config.Time.UnixMilli(), 0))*generationsPerSecond/1000)
@@ -154,7 +155,7 @@ func (r *Run) checkPlan() {
 	case err != nil:
 		r.finish(err)
 	case r.config.IsDryRun:
-		r.result.UnverifiedShards = plan.listSingleCopyShards()
+		r.result.UnverifiedShards = r.listShardsToVerify(plan)
 		r.finish(nil)
 	default:
 		r.promise = &wire.GenerationPromise{Generation: generation, RunId: r.config.Loop.Rand().Uint64() | 1}

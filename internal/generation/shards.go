@@ -144,7 +144,7 @@ func (r *Run) openAllShards() {
 			r.finishWithClosedShards(fmt.Errorf("the other shards serve, but damaged tables keep %s closed; wait until `primakv status` shows a leader there", clusterstatus.NameGroups(r.damagedShards)))
 			return
 		}
-		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, r.verifyOnlyCopies)
+		r.updateMetadata(&wire.RecoveryUpdate{Change: &wire.RecoveryUpdate_Finish{Finish: true}}, r.verifyCopies)
 	})
 }
 

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/wire"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // Node 1 has the only data, and node 2 cannot receive a copy. See journal/bug-failed-copy-blocks-recover.md.
@@ -78,22 +77,69 @@ func startClusterWithUnreadDamage(t *testing.T) (c *cluster, crashed, demoted in
 	return c, crashed, demoted
 }
 
+// requireDamageReport requires that run ends with exactly groups as damaged.
+func (c *cluster) requireDamageReport(run *recoveryRun, groups ...keyspace.GroupID) {
+	c.t.Helper()
+	_, err := c.finishRecovery(run)
+	var failure *generation.VerificationError
+	require.ErrorAs(c.t, err, &failure)
+	require.Equal(c.t, groups, failure.DamagedShards)
+}
+
 func TestRepeatedRecoverReportsNoSuccessBesideADamagedOnlyCopy(t *testing.T) {
 	c, crashed, demoted := startClusterWithUnreadDamage(t)
-	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), crashed, demoted))
+	c.requireDamageReport(c.startRecovery(c.confirmAllNodes(generation.Config{}), crashed, demoted), 1)
+	c.requireDamageReport(c.startRecovery(generation.Config{}, crashed, demoted), 1)
+
+	status := c.waitForStatus(func(status *wire.ClusterStatus) bool {
+		return len(status.Shards[0].NodeIds) == 2 && strings.Contains(status.Problems[0].Description, "damaged tables")
+	})
+	require.Contains(t, status.Problems[0].Description, "no replica is intact")
+	require.Contains(t, status.Problems[0].Action, "retired")
+	c.requireDamageReport(c.startRecovery(generation.Config{IsDryRun: true}), 1)
+}
+
+// No node is empty, so no snapshot reads the damaged table.
+func TestRepeatedRecoverResumesAnInterruptedVerification(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{Timing: multiraft.Timing{LogRetentionBytes: 2000}})
+	c.writeUntilLogTruncation()
+	c.stopNode(2)
+	c.stopNode(3)
+	c.damageCheckpoint(1)
+	c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetRecovery().GetVerify() != nil }
+	_, err := c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3))
 	require.ErrorAs(t, err, new(*generation.VerificationError))
-	var violation error
-	if _, err := c.finishRecovery(c.startRecovery(generation.Config{}, crashed, demoted)); err == nil {
-		violation = errors.New("the repeated recovery has succeeded, although the only replica of shard 1 is damaged")
+
+	c.dropsRequest = nil
+	c.requireDamageReport(c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3), 1)
+}
+
+func TestRecoverNeedsOneIntactCopyOfTwo(t *testing.T) {
+	for _, damagedNumbers := range [][]int{{1}, {2}, {1, 2}} {
+		t.Run(fmt.Sprint(damagedNumbers), func(t *testing.T) {
+			c := startCluster(t, 3, 1, Config{Timing: multiraft.Timing{LogRetentionBytes: 2000}})
+			c.writeUntilLogTruncation()
+			c.stopNode(3)
+			for _, number := range damagedNumbers {
+				c.damageCheckpoint(number)
+			}
+			run := c.startRecovery(generation.Config{}, 3)
+			if len(damagedNumbers) == 2 {
+				c.requireDamageReport(run, 1)
+				return
+			}
+			result, err := c.finishRecovery(run)
+			require.NoError(t, err)
+			require.Empty(t, result.UnverifiedShards)
+		})
 	}
-	knownbug.Expect(t, violation)
 }
 
 func TestRecoverReportsNoSuccessBesideUnreadDamage(t *testing.T) {
 	c, crashed, demoted := startClusterWithUnreadDamage(t)
 	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{IsDryRun: true}), crashed, demoted))
 	require.NoError(t, err)
-	require.Equal(t, []keyspace.GroupID{1}, result.UnverifiedShards)
+	require.Equal(t, []keyspace.GroupID{keyspace.MetadataGroup, 1}, result.UnverifiedShards)
 	_, err = c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), crashed, demoted))
 	var failure *generation.VerificationError
 	require.ErrorAs(t, err, &failure)
@@ -113,5 +159,5 @@ func TestRecoverReportsAnOnlyCopyWhoseNodeStopsAnswering(t *testing.T) {
 	c.scheduler.Advance(time.Minute)
 	var failure *generation.VerificationError
 	require.ErrorAs(t, run.err, &failure)
-	require.Equal(t, []keyspace.GroupID{1}, failure.UnverifiedShards)
+	require.Equal(t, []keyspace.GroupID{keyspace.MetadataGroup, 1}, failure.UnverifiedShards)
 }

@@ -92,13 +92,9 @@ func recoverWithUnreadDamage(t *testing.T, group keyspace.GroupID) {
 	}
 
 	_, err := s.recoverCluster(generation.Config{AcceptsDataLoss: true}, lost)
-	if group == keyspace.MetadataGroup {
-		require.NoError(t, err)
-	} else {
-		var failure *generation.VerificationError
-		require.ErrorAs(t, err, &failure)
-		require.Equal(t, []keyspace.GroupID{group}, failure.DamagedShards)
-	}
+	var failure *generation.VerificationError
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, []keyspace.GroupID{group}, failure.DamagedShards)
 	s.scheduler.Advance(10 * time.Second)
 	require.NotZero(t, s.requestTimestamp())
 	require.NotNil(t, source.disk.engine.GetDamage(damagedSpace), "the copy must have found the damage")
