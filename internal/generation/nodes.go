@@ -20,12 +20,16 @@ const (
 	inspectionTimeout = 5 * time.Second
 	// updateTimeout bounds a step that waits for a node's disk.
 	updateTimeout = 30 * time.Second
+	// slowDiskTimeout extends a step for a node that runs. It is finite because a hung disk would keep the other nodes frozen.
+	slowDiskTimeout = 90 * time.Second
 )
 
 // inspection is a node's latest description of itself, or why it has given none.
 type inspection struct {
 	*wire.NodeInspection
 	failure *wire.Error
+	// isRunning means that the node has answered a request that needs no disk, despite failure.
+	isRunning bool
 }
 
 // inspect asks each node of the newest map that it finds, and then chooses the survivors.
@@ -41,19 +45,48 @@ func (r *Run) inspect(done func(error)) {
 	lost, _ := r.findNodes(r.config.LostNodes, ErrInvalidLostNodes) // A newer map may have the unknown names.
 	pendingCount := len(unasked)
 	for _, node := range unasked {
-		deadline := r.config.Loop.Now() + inspectionTimeout
-		if slices.Contains(lost, node) {
-			deadline = 0
-		}
-		r.callNode(node, newInspectRequest(), deadline, func(failure *wire.Error) {
+		record := func(failure *wire.Error, isRunning bool) {
 			if failure != nil {
-				r.inspections[node.Id] = inspection{failure: failure}
+				r.inspections[node.Id] = inspection{failure: failure, isRunning: isRunning}
 			}
 			if pendingCount--; pendingCount == 0 {
 				r.inspect(done)
 			}
-		})
+		}
+		if slices.Contains(lost, node) {
+			r.callNode(node, newInspectRequest(), 0, func(failure *wire.Error) { record(failure, false) })
+		} else {
+			r.callSurvivor(node, newInspectRequest(), inspectionTimeout, record)
+		}
 	}
+}
+
+// callSurvivor is callNode with timeout, followed by slowDiskTimeout if node provably runs. Even an inspection waits for the disk
+// of a node that is frozen or starts a generation.
+func (r *Run) callSurvivor(node *wire.Node, request *wire.RecoveryRequest, timeout time.Duration, done func(failure *wire.Error, isRunning bool)) {
+	r.callNode(node, request, r.config.Loop.Now()+timeout, func(failure *wire.Error) {
+		if failure.GetCode() != wire.ErrorCode_UNAVAILABLE {
+			done(failure, false)
+			return
+		}
+		r.probeNode(node, func(isRunning bool) {
+			if isRunning {
+				r.callNode(node, request, r.config.Loop.Now()+slowDiskTimeout, func(failure *wire.Error) { done(failure, true) })
+			} else {
+				done(failure, false)
+			}
+		})
+	})
+}
+
+// probeNode passes to done whether node returns its report. It does not call done after the end of the run.
+func (r *Run) probeNode(node *wire.Node, done func(isRunning bool)) {
+	request := wrapRequest(&wire.AdminRequest{Body: &wire.AdminRequest_GetNodeReport{GetNodeReport: new(wire.GetNodeReportRequest)}})
+	r.config.Router.CallNode(node.Address, request, attemptTimeout, func(response *wire.Response) {
+		if r.done != nil {
+			done(response.GetAdmin().GetNodeReport().GetNodeId() == node.Id)
+		}
+	})
 }
 
 // findNodes resolves node IDs and addresses. An address names the latest node that has had it. The error for an unknown name wraps errInvalid.
@@ -92,6 +125,9 @@ func (r *Run) chooseSurvivors() error {
 			return fmt.Errorf("%w: node %d at %s runs and has data; omit it, or stop it first", ErrInvalidLostNodes, node.Id, node.Address)
 		case isLost:
 			r.result.RetiredNodes = append(r.result.RetiredNodes, node)
+		case found.isRunning:
+			return fmt.Errorf("%w; node %d at %s runs, but has not described its logs within %v: check its disk, and repeat the command (%s)",
+				ErrNodeUnavailable, node.Id, node.Address, slowDiskTimeout, found.failure.Message)
 		case found.failure != nil:
 			silentAddresses, firstFailure = append(silentAddresses, node.Address), cmp.Or(firstFailure, found.failure)
 		case len(found.Logs) > 0 && found.ClusterMap.Generation < r.newestMap.Generation && !IsAwaitedBy(r.newestMap, found.Promises):
@@ -129,7 +165,7 @@ func (r *Run) callSurvivors(newRequest func(*wire.Node) *wire.RecoveryRequest, d
 		r.pendingAddresses = append(r.pendingAddresses, node.Address)
 	}
 	for _, node := range r.survivors {
-		r.callNode(node, newRequest(node), r.config.Loop.Now()+updateTimeout, func(failure *wire.Error) {
+		r.callSurvivor(node, newRequest(node), updateTimeout, func(failure *wire.Error, _ bool) {
 			if failure != nil && firstErr == nil {
 				if firstErr = fmt.Errorf("node %d at %s: %s", node.Id, node.Address, failure.Message); failure.Code == wire.ErrorCode_UNAVAILABLE {
 					firstErr = fmt.Errorf("%w: %w", ErrNodeUnavailable, firstErr)

@@ -95,9 +95,15 @@ func newSupersededError(promise *wire.GenerationPromise) *wire.Error {
 	return rpc.Errorf(wire.ErrorCode_CONFLICT, "another `primakv recover` has superseded generation %d", promise.Generation)
 }
 
-// savePromises is saveIdentity for an initialized node.
+// savePromises is saveIdentity for an initialized node. A repeated request changes nothing, and so waits for the write of the first:
+// another flush would delay the next step of its run.
 func (n *Node) savePromises(promises []*wire.GenerationPromise, clusterMap *wire.ClusterMap, done func()) {
-	record := n.identity.record.CloneVT()
+	current := n.identity.record
+	if clusterMap == current.ClusterMap && slices.Equal(promises, current.Promises) && slices.Equal(n.participant.listWatchedRuns(clusterMap), current.WatchedRuns) {
+		n.identity.waitUntilDurable(done)
+		return
+	}
+	record := current.CloneVT()
 	record.Promises, n.identity.record = promises, record
 	n.saveIdentity(record.Phase, record.NodeId, clusterMap, done)
 }

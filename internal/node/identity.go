@@ -20,15 +20,20 @@ var ErrWrongDirectory = errors.New("wrong data directory")
 
 // identity is the node's record in engine.NodeSpace, and the state of its one writer.
 type identity struct {
-	record    *wire.NodeIdentity // Immutable. May not be durable yet.
-	isWriting bool
-	waiters   []func() // For a write that has not started.
+	record  *wire.NodeIdentity // Immutable. May not be durable yet.
+	write   *identityWrite     // nil unless one is running.
+	waiters []func()           // For a write that has not started.
 
 	processID uint64 // See getProcessID.
 	// joinedClusterID is nil until Config.ClusterID or the start of a join selects a cluster. It then talks to no other.
 	joinedClusterID atomic.Pointer[string]
 	// isIDUnconfirmed means that the node ID is from a peer's map, and that no metadata leader has answered since.
 	isIDUnconfirmed bool
+}
+
+type identityWrite struct {
+	record  *wire.NodeIdentity
+	waiters []func()
 }
 
 // loadIdentity returns the stored record, or one in PHASE_EMPTY if there is none.
@@ -82,14 +87,27 @@ func (n *Node) saveIdentity(phase wire.InitPhase, nodeID uint32, clusterMap *wir
 	if done != nil {
 		n.identity.waiters = append(n.identity.waiters, done)
 	}
-	if !n.identity.isWriting {
+	if n.identity.write == nil {
 		n.writeIdentity()
 	}
 }
 
+// waitUntilDurable calls done once the current record or a later one is durable. It causes no write.
+func (i *identity) waitUntilDurable(done func()) {
+	switch {
+	case i.write == nil:
+		done()
+	case i.write.record == i.record:
+		i.write.waiters = append(i.write.waiters, done)
+	default:
+		i.waiters = append(i.waiters, done)
+	}
+}
+
 func (n *Node) writeIdentity() {
-	record, waiters := n.identity.record, n.identity.waiters
-	n.identity.isWriting, n.identity.waiters = true, nil
+	record := n.identity.record
+	write := &identityWrite{record: record, waiters: n.identity.waiters}
+	n.identity.write, n.identity.waiters = write, nil
 	n.loop.Go(func() {
 		data, err := record.MarshalVT()
 		if err != nil {
@@ -104,10 +122,10 @@ func (n *Node) writeIdentity() {
 		batch.Commit()
 		n.config.Engine.Flush()
 	}, func() {
-		if n.identity.isWriting = false; n.identity.record != record {
+		if n.identity.write = nil; n.identity.record != record {
 			n.writeIdentity()
 		}
-		for _, done := range waiters {
+		for _, done := range write.waiters {
 			done()
 		}
 	})

@@ -106,7 +106,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 // map of an earlier cancellation, and lower the directory whose report the leader has counted.
 func (n *Node) getReportedMapVersion() uint64 {
 	clusterMap := n.ClusterMap()
-	if !n.identity.isWriting {
+	if n.identity.write == nil {
 		n.reporter.durableMapVersion = clusterMap.Version
 	}
 	if clusterMap.PendingClusterVersion != 0 {
