@@ -61,7 +61,7 @@ type VerificationError struct {
 }
 
 func (e *VerificationError) Error() string {
-	message := "the shards are open"
+	message := "the recovery is finished"
 	if shards := subtractShards(e.DamagedShards, []keyspace.GroupID{keyspace.MetadataGroup}); len(shards) > 0 {
 		message += fmt.Sprintf("; every surviving copy of %s has damaged tables, and a lost node may have the only good one: keep the lost nodes stopped, "+
 			"keep their data directories, and copy the keys that stay unreadable from one (see \"To read a retired directory\" in docs/operations.md)", clusterstatus.NameGroups(shards))

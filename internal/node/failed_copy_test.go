@@ -96,6 +96,7 @@ func TestRepeatedRecoverReportsNoSuccessBesideADamagedOnlyCopy(t *testing.T) {
 	})
 	require.Contains(t, status.Problems[0].Description, "no replica is intact")
 	require.Contains(t, status.Problems[0].Action, "retired")
+	require.NotContains(t, fmt.Sprint(status.Problems), "empty directories")
 	c.requireDamageReport(c.startRecovery(generation.Config{IsDryRun: true}), 1)
 }
 

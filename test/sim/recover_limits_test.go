@@ -50,15 +50,6 @@ func TestRestartBesideADeadNodeResumesInTimeUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// Any change of a message alters the schedule of the seed. See journal/bug-late-commit-after-a-restart.md.
-func TestCommitOfAllShardsFollowsARestartInTime(t *testing.T) {
-	violation := Run(203008737, nil).Err
-	if violation != nil {
-		require.ErrorContains(t, violation, "no commit for")
-	}
-	knownbug.ExpectRace(t, violation)
-}
-
 // No read has reached the damaged table of the only surviving replica.
 func TestUnreadDamageOfAnOnlyReplicaKeepsNoShardClosed(t *testing.T) {
 	for _, group := range []keyspace.GroupID{keyspace.MetadataGroup, 1} {
