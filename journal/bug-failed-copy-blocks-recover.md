@@ -46,5 +46,22 @@ the default timeout would end every run. The price is that the lost node is reti
 The tester's script and its control pass. In the same scenario on real processes, the retired directory, recovered in isolation, returned 30 of 30 keys, and writing those keys to the cluster made them readable.
 A survivor of c4ec086 gave exit code 0 and the warning.
 
-**Limits.** Shards with two readable copies are not verified, nor is the metadata group. A repeated command finds nothing to recover, and does not verify again (`TestRepeatedRecoverReportsNoSuccessBesideADamagedOnlyCopy`, an expected failure).
-`status` shows the damage, but still advises waiting for an intact replica when there is none.
+## A repeated command, two copies and the metadata group
+
+**Found by** the author (a model) of the verification, as its limits.
+
+**Symptom.** After exit code 1, or an interruption of the verification, a repeated command succeeded. Two damaged copies and a damaged metadata group gave a success at once.
+`status` advised waiting for an intact replica, and starting the retired nodes on empty directories.
+
+**Cause.** The verification was a step of the run that reopens the shards, for exactly one copy. `status` counted an empty replica, which only awaits a snapshot, as intact.
+
+**Fix.** A run with nothing to recover plans from its inspections too, if the cluster has ever been recovered, and verifies without a change. That needs no stored state, and also covers a
+recovery that a takeover has finished. Each group with fewer than three readable copies needs one that is read without damage. The copies are read one after another, spread over the nodes, since one suffices for a repair.
+
+**Cost.** The most common recovery, of three nodes with one lost, now reads half of the data on each survivor before it returns.
+
+**Tests.** `TestRepeatedRecoverReportsNoSuccessBesideADamagedOnlyCopy`, `TestRepeatedRecoverResumesAnInterruptedVerification` and `TestRecoverNeedsOneIntactCopyOfTwo` failed before.
+`TestUnreadDamageOfAnOnlyReplicaKeepsNoShardClosed` now expects the error for the metadata group too. On real processes, one run each: a damaged only copy gave exit code 1 three times,
+two damaged copies gave 1 and then 2, and one damaged copy of two gave 0.
+
+**Limits.** A group with three surviving copies is not read: it has all the redundancy of a healthy cluster, and the scrub covers it.

@@ -9,6 +9,7 @@ With `--accept-data-loss`, it loses nothing, but reports a possible loss of all 
 The placement is no substitute, because the source may have been the only voter.
 
 **Left to try.** Store the voters of each restart at cluster version 5. The generation has committed nothing if intact replicas without an entry of it intersect all of their majorities.
+That alone is not enough: those voters may lag by more than one generation, and only the lost source is known to have had the entries of the last one that served, so the map must name that one too.
 No fix was attempted: the refusal is on the safe side, and the change relaxes the rule that prevents an unreported loss.
 
 **Test.** `TestLossOfTheSourceAtTheStartOfAGenerationLosesNothing` is an expected failure.

@@ -10,3 +10,7 @@
 that nothing is left to place or catch up, as in a cluster of two nodes.
 
 **Test.** `TestOnlyReplicaOfAReplicatedClusterIsAProblem`.
+
+**Checked again** after a report of `.ready` beside one replica, by polling `status` on real processes after three recoveries, with replacements at the retired addresses.
+It was true beside one replica only while one node remained, and never while another was registered. A replacement was shown as not reporting for about 0.1 s, between its registration and its initialization.
+One that had started before the recovery exited with the advice to start it again, and was then live under a new ID.
