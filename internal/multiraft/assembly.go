@@ -229,6 +229,10 @@ func (r *replica) handlePage(encoded []byte) {
 		r.requestFromNextSource()
 	case a.isProbing:
 		r.startCopy()
+	case !r.admitIncomingWrite(len(page.Records)):
+		r.logger.Warn("postponing an assembly for lack of disk space", "free_bytes", r.worker.config.GetDiskSpace().GetFreeBytes())
+		r.postponeAssembly()
+		r.transferToMostFreeSpace()
 	default:
 		if a.sourceIDs[0] != r.id {
 			a.lastSourceID = a.sourceIDs[0]

@@ -95,14 +95,17 @@ func (r *replica) hasRoomForCheckpoint() bool {
 	return !ok || sizer.CanCheckpoint()
 }
 
-// hasRoomForChunks reports whether the local disk holds chunks, and as much of each concurrent snapshot. The senders know
-// neither of each other nor of the latest writes, and the abort of a snapshot needs a flush.
-func (r *replica) hasRoomForChunks(chunks []*wire.SnapshotChunk) bool {
-	var size int64
+func sumChunkSizes(chunks []*wire.SnapshotChunk) (size int) {
 	for _, chunk := range chunks {
-		size += int64(len(chunk.Data))
+		size += len(chunk.Data)
 	}
-	return diskspace.HasRoomFor(r.worker.config.GetDiskSpace(), size*maxSnapshotsPerNode)
+	return size
+}
+
+// admitIncomingWrite reports whether r.incoming, a snapshot or an assembly, may write size more bytes. The disk must hold as much
+// of each concurrent one. The senders know neither of each other nor of the latest writes, and the abort of a transfer needs a flush.
+func (r *replica) admitIncomingWrite(size int) bool {
+	return diskspace.HasRoomFor(r.worker.config.GetDiskSpace(), int64(size)*maxSnapshotsPerNode) && r.tryClaimDiskSpace()
 }
 
 // tryClaimDiskSpace reports whether r.incoming may continue. Snapshots that fit one by one can together exhaust the disk,

@@ -143,3 +143,86 @@ func TestSnapshotThatDoesNotFitIsAStall(t *testing.T) {
 	c.waitUntilConverged()
 	require.False(t, isStalled())
 }
+
+// damageAllReplicas makes each replica of group lose another stored value, so that only an assembly can repair them.
+func (c *testCluster) damageAllReplicas(group keyspace.GroupID) {
+	for _, node := range c.nodes {
+		index := 10 * uint64(node.id)
+		node.engine.CorruptRange(c.getReplica(node.id, group).store.space, makeListKey(index), makeListKey(index+1))
+		node.engine.Scrub()
+	}
+}
+
+// countWritingAssemblies returns the number of assemblies on the node id that hold imported records.
+func (c *testCluster) countWritingAssemblies(id uint32) (count int) {
+	for group := range keyspace.GroupID(len(c.histories)) {
+		if a := c.getReplica(id, group).damage.assembly; a != nil && a.transfer != nil && string(a.cursor) != recordsStart {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAssemblyWritesNothingToAnExhaustedDisk(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes, threeNodes)
+	c.write(1, 100)
+	c.waitUntilConverged()
+	c.setFreeSpace(exhaustedFreeBytes, exhaustedFreeBytes, exhaustedFreeBytes)
+	c.damageAllReplicas(1)
+	require.False(t, c.advanceUntil(30*time.Second, func() bool {
+		return slices.ContainsFunc(threeNodes, func(id uint32) bool { return c.countWritingAssemblies(id) > 0 })
+	}))
+	require.Zero(t, c.findLeader(1))
+	c.setFreeSpace(testReserveBytes/2, testReserveBytes/2, testReserveBytes/2)
+	c.waitUntil(time.Minute, func() bool { return c.findLeader(1) != 0 })
+	c.write(1, 1)
+	c.waitUntilConverged()
+}
+
+func TestAssemblyMovesToTheNodeWithDiskSpace(t *testing.T) {
+	for _, id := range threeNodes {
+		c := startCluster(t, uint64(id), smallTiming, 3, threeNodes, threeNodes)
+		c.write(1, 100)
+		c.waitUntilConverged()
+		freeBytes := slices.Repeat([]int64{exhaustedFreeBytes}, len(threeNodes))
+		freeBytes[id-1] = ampleFreeBytes
+		c.setFreeSpace(freeBytes...)
+		c.damageAllReplicas(1)
+		c.waitUntil(time.Second, func() bool {
+			return !slices.ContainsFunc(threeNodes, func(id uint32) bool { return !c.getReplica(id, 1).needsRepair() })
+		})
+		c.waitUntil(time.Minute, func() bool { return c.findLeader(1) != 0 })
+		require.Equal(t, id, c.findLeader(1))
+	}
+}
+
+func TestOnlyOneAssemblyAtATimeUsesACriticalDisk(t *testing.T) {
+	const shardCount = 6
+	c := startCluster(t, 1, smallTiming, 3, slices.Repeat([][]uint32{threeNodes}, shardCount+1)...)
+	var shards []keyspace.GroupID
+	for group := keyspace.MetadataGroup + 1; group <= shardCount; group++ {
+		shards = append(shards, group)
+		c.write(group, 100)
+	}
+	c.waitUntilConverged()
+	c.setFreeSpace(testReserveBytes/2, testReserveBytes/2, testReserveBytes/2)
+	for _, group := range shards {
+		c.damageAllReplicas(group)
+	}
+	// Each assembly imports its own records below the damaged one, and then waits for a peer.
+	c.filter = func(message *wire.RaftMessage) bool { return !isRecordMessage(message) }
+	c.Advance(20 * time.Second)
+	var counts []int
+	for _, id := range threeNodes {
+		counts = append(counts, c.countWritingAssemblies(id))
+	}
+	require.Equal(t, 1, slices.Max(counts))
+	c.filter = nil
+	c.waitUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(shards, func(group keyspace.GroupID) bool { return c.findLeader(group) == 0 })
+	})
+	for _, group := range shards {
+		c.write(group, 1)
+	}
+	c.waitUntilConverged()
+}

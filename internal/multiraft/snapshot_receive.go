@@ -123,7 +123,7 @@ func (r *replica) writeReceivedChunks() {
 		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
 		return
 	}
-	if !r.hasRoomForChunks(chunks) || !r.tryClaimDiskSpace() {
+	if !r.admitIncomingWrite(sumChunkSizes(chunks)) {
 		r.abortIncomingSnapshot()
 		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)
 		return

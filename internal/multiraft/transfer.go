@@ -87,12 +87,31 @@ func (r *replica) transferToBest(isEligible func(*peer) bool) bool {
 		}
 	}
 	if successor != nil && !l.isTransferring {
-		successor.readyTicks = 0 // Delays the next attempt if this one fails.
-		l.isTransferring = true
-		r.raft.TransferLeader(successor.id)
-		r.worker.markDirty(r)
+		r.startTransfer(successor)
 	}
 	return l.isTransferring
+}
+
+// transferToMostFreeSpace passes the leadership of an assembly to the responsive voter with the most free disk space,
+// if that exceeds this node's. The successor may be damaged too, since any leader can assemble.
+func (r *replica) transferToMostFreeSpace() {
+	var successor *peer
+	mostFreeBytes := r.worker.config.GetDiskSpace().GetFreeBytes()
+	for _, p := range r.leadership.peers {
+		if freeBytes := r.worker.host.getDiskSpace(keyspace.GetNodeID(p.id)).GetFreeBytes(); freeBytes > mostFreeBytes && r.isVoter(p.id) && p.isResponsive() {
+			successor, mostFreeBytes = p, freeBytes
+		}
+	}
+	if successor != nil && !r.leadership.isTransferring {
+		r.startTransfer(successor)
+	}
+}
+
+func (r *replica) startTransfer(successor *peer) {
+	successor.readyTicks = 0 // Delays the next attempt if this one fails.
+	r.leadership.isTransferring = true
+	r.raft.TransferLeader(successor.id)
+	r.worker.markDirty(r)
 }
 
 // tickTransfer ends a transfer to an unresponsive or stopping successor, for which Raft would refuse proposals until its timeout.
