@@ -1,12 +1,26 @@
-# Groups repeat their elections beside a slow disk and a stale replica
+# Groups repeated their elections beside a slow disk and a stale replica
 
-**Found by** an independent tester (a model) of the fixes. Open. The parent of b66e1579 has it too.
+**Found by** an independent tester (a model) of the fixes. The parent of b66e1579 has it too.
 
-**Symptom.** One node's syncs take 7 to 12 s, and another restarts on a copy of its directory that is 1 s old. The third wins an election, loses its leadership, and wins again two terms later, every 42 to 96 s.
+**Symptom.** One node's syncs take 7 to 12 s, and another restarts on a copy of its directory that is 1 s old. The third won an election, lost its leadership, and won again two terms later, every 42 to 96 s.
 The first read succeeded after 203 to 301 s, or not within 300 s. With the current directory, it took 10 s. No loss was seen.
-With an empty directory, each group has at most one election, but the first read takes 150 s at syncs of 6 s, and 330 s at 12 s. That case has no test.
 
-**Cause.** Not established. The tester's guess: the new leader gets no answer from the slow voter, and the stale one does not follow it yet, so it fails its quorum check.
-The test reproduces the repetition with one group in virtual time, so it needs only package multiraft. No fix was attempted.
+**Causes,** from a trace of the messages. Both come from [the vote without a sync](bug-hung-voter-blocks-an-election.md), which does not count beside a stale voter, so that the election lasts for the whole sync.
 
-**Test.** `TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica` is an expected failure: 4 terms have a leader within 5 minutes. The group accepts a write once the disk is fast again.
+1. A blocked node handles pre-votes while it syncs its vote. One from the stale replica, whose log is shorter, made it campaign. That campaign took effect with the same sync as its vote, and deposed the winner.
+2. A leader steps down if a rejoin has waited for a blocked disk for 10 s, to win again with an unsynced vote. It did so for a stale replica too, with which it cannot.
+
+**Wrong guess.** The leader never failed its quorum check, since heartbeat responses wait for no sync.
+
+**Fix.** `campaignSoon` starts nothing while the vote is being synced, like the election timer. A leader does not step down for a stale or empty replica. Both only omit campaigns, and change no rule for a vote.
+
+Seconds until a leader serves, in virtual time with 8 seeds. A write is two syncs.
+
+| write | before | after | with an empty directory, unchanged |
+| --- | --- | --- | --- |
+| 14 s | 126 to 164 | 41 to 70 | 55 to 69 |
+| 24 s | 215 to 275 | 71 to 119 | 71 to 119 |
+
+**What remains.** The election and the first commit need the slow disk, for 3 to 5 writes in a row. With an empty directory, the tester's first read took 150 s at syncs of 6 s, and 330 s at 12 s. Real processes were not measured again.
+
+**Test.** `TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica` fails without either change.

@@ -26,7 +26,7 @@ in its third second of a sync contributed 2.2 s, although its previous sync had 
 That only raises the reference, and only until the sync ends. In three runs of the tester's load, 70 of 70 transactions then committed within 45 s, against 9 of 13 in one run before.
 
 **What remains.** A node that is slower than its peers transfers its leaderships even if the quorum needs its disk. At 1.5 s, that stops those shards for about 15 s, once. Beside a stopped node, 11 of 13 transactions committed within 45 s before the second fix, and 16 of 16 after it.
-`TestSlowLeaderKeepsItsLeadershipIfTheQuorumNeedsItsDisk` is an expected failure for the change of term. It does not measure the pause.
+That was [fixed later](bug-slow-leader-transfers-although-the-quorum-needs-its-disk.md).
 
 **Tests.** `TestCrossShardCommitsFinishIfALogWriteOutlastsTheRequestTimeout`, whose six cases failed before, `TestRequestsAreKeptAliveForTwiceTheLatencyOfASlowEntry` and `TestSlowEntryOfAnotherShardKeepsRequestsAliveOnlyWhileItIsRecent`.
 `TestSyncsThatOutlastTheWindowAreComparedWhole` covers the second cause.

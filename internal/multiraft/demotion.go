@@ -98,12 +98,12 @@ func (r *replica) awaitsOwnDemotion() bool {
 	return r.leaderID != 0 && r.leadership == nil && r.isVoter(r.id) && r.recovery.IsTrusted() && (r.allowsDemotion() || isMoveEnding || r.isDemoted(r.id))
 }
 
-// campaignIfRejoinNeedsElection steps down if no quorum can confirm the leader without p, whose run runID therefore rejoins only by
+// campaignIfRejoinNeedsElection steps down if no quorum can confirm the leader without p, the sender of request, which therefore rejoins only by
 // voting. That spares a leader of two voters the wait for its quorum check, which a leader beside a hung disk would never fail.
-func (r *replica) campaignIfRejoinNeedsElection(p *peer, runID uint64) {
+func (r *replica) campaignIfRejoinNeedsElection(p *peer, request *wire.RaftMessage) {
 	isOneOfTwoVoters := len(r.applied.Voters) == 2 && slices.Contains(r.applied.Voters, p.id)
-	if p.recovery.GetPendingFenceIndex() != 0 && isOneOfTwoVoters || r.isRejoinBlockedByHungVoter(p, runID) {
-		r.electionRejoinRunID = runID
+	if p.recovery.GetPendingFenceIndex() != 0 && isOneOfTwoVoters || r.isRejoinBlockedByHungVoter(p, request) {
+		r.electionRejoinRunID = request.RunId
 		r.stepDown()
 		r.updateStore()
 		r.campaign()

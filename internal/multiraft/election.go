@@ -50,7 +50,7 @@ func (r *replica) campaignSoon() {
 	spacing, term := r.worker.config.Timing.HeartbeatInterval/5, r.store.term
 	r.worker.loop.After(time.Duration(r.getCampaignRank())*spacing+r.worker.drawDuration(spacing/4), func() {
 		r.timer.isCampaignScheduled = false
-		if !r.isClosed && r.leaderID == 0 && r.store.term == term && r.role != raft.StateCandidate {
+		if !r.isClosed && r.leaderID == 0 && r.store.term == term && r.role != raft.StateCandidate && !r.isSyncingVote() {
 			r.campaign()
 		}
 	})

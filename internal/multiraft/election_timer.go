@@ -97,7 +97,20 @@ func (r *replica) expireLeader() {
 // shouldReplaceLeader reports whether the leader's node is slow or blocked, and this replica would serve faster.
 func (r *replica) shouldReplaceLeader() bool {
 	condition := r.getCondition(r.leaderID)
-	return condition >= wire.HealthCondition_HEALTH_SLOW && r.getCondition(r.id) < condition && r.isReadyToLead()
+	return condition >= wire.HealthCondition_HEALTH_SLOW && r.getCondition(r.id) < condition && r.isReadyToLead() &&
+		(condition == wire.HealthCondition_HEALTH_BLOCKED || r.canElectWithoutLeader())
+}
+
+// canElectWithoutLeader reports whether a majority of the voters is neither the leader nor unreachable. Otherwise a campaign
+// needs the vote of the leader, which refuses it, and the replica would only keep forgetting whom to name to clients.
+func (r *replica) canElectWithoutLeader() bool {
+	count := 0
+	for _, id := range r.applied.Voters {
+		if id != r.leaderID && r.worker.host.health.GetSilentTicks(keyspace.GetNodeID(id)) == 0 {
+			count++
+		}
+	}
+	return count > len(r.applied.Voters)/2
 }
 
 func (r *replica) isReadyToLead() bool {

@@ -141,7 +141,7 @@ func (r *replica) receiveRejoinRequest(request *wire.RaftMessage) {
 		p.isTrusted = false
 		r.recovery.HandleRejoinRequest(request, &p.recovery, r.getProgress(p.id).Match)
 		r.worker.markDirty(r)
-		r.campaignIfRejoinNeedsElection(p, request.RunId)
+		r.campaignIfRejoinNeedsElection(p, request)
 	}
 }
 

@@ -1,13 +1,12 @@
 package multiraft
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv/test/knownbug"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 // See journal/bug-repeated-elections-beside-a-slow-disk-and-a-stale-replica.md.
@@ -30,18 +29,15 @@ func TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica(t *testing.T) {
 		}
 		return false
 	})
-	var violation error
-	if len(leaderTerms) > 2 {
-		violation = fmt.Errorf("%d terms had a leader within 5 minutes, expected at most 2", len(leaderTerms))
-	}
-	knownbug.Expect(t, violation)
+	require.LessOrEqual(t, len(leaderTerms), 2) // The second term returns the leadership to node 1.
+	require.NotZero(t, c.findLeader(0))
 
 	c.getNode(3).syncDelay = 0
 	c.Advance(2 * writeLatency)
 	c.write(0, 1)
 }
 
-// See "What remains" in journal/bug-slow-syncs-stop-cross-shard-commits.md.
+// See journal/bug-slow-leader-transfers-although-the-quorum-needs-its-disk.md.
 func TestSlowLeaderKeepsItsLeadershipIfTheQuorumNeedsItsDisk(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.crash(3)
@@ -49,10 +45,12 @@ func TestSlowLeaderKeepsItsLeadershipIfTheQuorumNeedsItsDisk(t *testing.T) {
 	require.EqualValues(t, 1, c.findLeader(0))
 	term := c.getReplica(1, 0).store.term
 	c.getNode(1).syncDelay = 3 * time.Second // Two syncs of 1.5 s.
+	preVoteCount := c.sentCounts[wire.RaftMessageType_RAFT_PRE_VOTE]
 	c.writeEverySecond(60)
-	var violation error
-	if lastTerm := c.getReplica(1, 0).store.term; lastTerm != term {
-		violation = fmt.Errorf("the term rose from %d to %d, although each commit needs the disk of node 1", term, lastTerm)
-	}
-	knownbug.Expect(t, violation)
+	require.Equal(t, term, c.getReplica(1, 0).store.term)
+	require.Equal(t, preVoteCount, c.sentCounts[wire.RaftMessageType_RAFT_PRE_VOTE], "node 2 has forgotten its leader")
+
+	c.start(3)
+	c.writeEverySecond(60)
+	require.Greater(t, c.findLeader(0), uint32(1), "nodes 2 and 3 can commit without the disk of node 1")
 }

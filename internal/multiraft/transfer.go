@@ -22,11 +22,18 @@ func (r *replica) transferIfSlow() bool {
 	condition := r.getCondition(r.id)
 	if !r.leadership.isServing && r.hasApplyBacklog() {
 		condition = max(condition, wire.HealthCondition_HEALTH_SLOW)
+	} else if r.worker.host.GetHealth().Cause == wire.DelayCause_DELAY_DISK && r.isNeededForQuorum() {
+		return false // The election would wait for several of the slow syncs, and each later commit for as many as before.
 	}
 	return r.transferToBest(func(p *peer) bool {
 		isReady := r.isSettled(p) || p.readyTicks > 0 && condition >= wire.HealthCondition_HEALTH_SLOW
 		return isReady && r.getCondition(p.id) < condition && r.isDesired(p.id)
 	})
+}
+
+// isNeededForQuorum reports whether the leader's responsive peers are no majority of the voters.
+func (r *replica) isNeededForQuorum() bool {
+	return r.countResponsiveVoters(nil)-1 <= len(r.applied.Voters)/2
 }
 
 // isSettled reports whether p has been ready for LeaderTransferDelay. Until then its node may have just

@@ -35,11 +35,14 @@ func (r *replica) campaignIfWinnableWith(unsyncedVote *wire.RaftMessage) {
 	}
 }
 
-// isRejoinBlockedByHungVoter reports whether the rejoin of the voter p, with runID, waits for a sync that an election would not need.
+// isRejoinBlockedByHungVoter reports whether the rejoin of the voter p, which has sent request, waits for a sync that an election would not need.
 // If an election for the same run has not helped, the other voter has synced its vote, and is merely slow.
-func (r *replica) isRejoinBlockedByHungVoter(p *peer, runID uint64) bool {
+func (r *replica) isRejoinBlockedByHungVoter(p *peer, request *wire.RaftMessage) bool {
+	if request.IsDiskStale || request.Trust == wire.ReplicaTrust_TRUST_EMPTY {
+		return false // No quorum includes both its vote and an unsynced one.
+	}
 	timeout := stallTimeout
-	if runID == r.electionRejoinRunID {
+	if request.RunId == r.electionRejoinRunID {
 		timeout = hungVoterTimeout
 	}
 	return p.recovery.IsRejoinPending() && r.isVoter(p.id) && r.recovery.CountsUnsyncedVotes() && slices.ContainsFunc(r.leadership.peers, func(other *peer) bool {
