@@ -1,6 +1,7 @@
 package jobqueue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -73,6 +74,15 @@ func (f releaseFixture) retryJob(claimed ClaimedJob, delay time.Duration) {
 	})
 }
 
+// expireAsEarlierVersion ends the last attempt of a job as the Retry and the RequeueStalled of c4ec086 do.
+func (f releaseFixture) expireAsEarlierVersion(claimed ClaimedJob) {
+	dead := claimed.Job
+	dead.State, dead.EndedAt = Dead, time.Now()
+	f.update(func(txn *primakv.Txn) error {
+		return f.queue.endAttempt(f.Context(), txn, dead, f.queue.locateSharedEntry(claimed.Lease.Entry()))
+	})
+}
+
 // startRevokedClaim enqueues job, and returns a claim that no worker has received.
 func startRevokedClaim(t *testing.T, client *primakv.Client, job Job) (releaseFixture, ClaimedJob) {
 	f := enqueueSingleAttemptJobs(t, client, 0)
@@ -98,6 +108,25 @@ func (c *expiredOutcomeClient) Update(ctx context.Context, body func(*primakv.Tx
 
 func (*expiredOutcomeClient) Abort(context.Context, primakv.TxnID, ...[]byte) (primakv.Outcome, error) {
 	return primakv.Outcome{}, primakv.ErrTxnTooOld
+}
+
+// uncommittedClaimClient is an expiredOutcomeClient that rolls back its first Update, and then calls duringPause.
+type uncommittedClaimClient struct {
+	expiredOutcomeClient
+	duringPause func()
+}
+
+func (c *uncommittedClaimClient) Update(ctx context.Context, body func(*primakv.Txn) error, options ...primakv.TxnOption) error {
+	if c.hasPaused {
+		return c.Client.Update(ctx, body, options...)
+	}
+	c.hasPaused = true
+	err := c.Client.Update(ctx, func(txn *primakv.Txn) error { return cmp.Or(body(txn), errors.ErrUnsupported) }, options...)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	c.duringPause()
+	return errors.Join(new(primakv.OutcomeUnknownError), primakv.ErrTxnTooOld)
 }
 
 func TestLateRelease(t *testing.T) {
@@ -146,11 +175,7 @@ func TestLateRelease(t *testing.T) {
 	}
 	t.Run("revives a job that an earlier version has revoked", func(t *testing.T) {
 		f := startClaimCall(t, client, 1)
-		dead := f.claimed[0].Job
-		dead.State, dead.EndedAt = Dead, time.Now()
-		f.update(func(txn *primakv.Txn) error {
-			return f.queue.endAttempt(t.Context(), txn, dead, f.queue.locateSharedEntry(f.claimed[0].Lease.Entry()))
-		})
+		f.expireAsEarlierVersion(f.claimed[0])
 		f.startReleases(f.claimed...)
 		f.requireJob(Ready, 0)
 	})
@@ -173,6 +198,13 @@ func TestLateRelease(t *testing.T) {
 		_, err := f.commitClaim(t.Context(), testTenant, 0, 1)
 		require.NoError(t, err)
 		f.requireJob(Ready, 0)
+	})
+	t.Run("uncounts no other attempt for an uncommitted claim whose outcome has expired", func(t *testing.T) {
+		f := enqueueSingleAttemptJobs(t, client, 1)
+		f.client = &uncommittedClaimClient{expiredOutcomeClient{Client: client}, func() { f.expireAsEarlierVersion(f.claimJob()) }}
+		_, err := f.commitClaim(t.Context(), testTenant, 0, 1)
+		require.NoError(t, err)
+		f.requireJob(Dead, 1)
 	})
 	t.Run("restores no job that an application has replaced", func(t *testing.T) {
 		f, unreturned := startRevokedClaim(t, client, Job{MaxAttempts: 1})

@@ -67,12 +67,17 @@ func (c *claimCall) commitRenewal(ctx context.Context, claimed []ClaimedJob) (re
 	return renewed, omitted
 }
 
-// startReleases commits releaseJob for each job, through any outage, also after a Close of the client. Each
-// job has its own transaction, so that it waits for no shard of another.
+// startReleases is startReleasesAfter for a claim that has committed.
 func (c *claimCall) startReleases(claimed ...ClaimedJob) {
+	c.startReleasesAfter(primakv.Committed, claimed)
+}
+
+// startReleasesAfter commits releaseJob for each job, through any outage, also after a Close of the client. Each
+// job has its own transaction, so that it waits for no shard of another. outcome is that of the claim, as far as it is known.
+func (c *claimCall) startReleasesAfter(outcome primakv.State, claimed []ClaimedJob) {
 	for _, job := range claimed {
 		c.releases.Go(func() {
-			for !c.commitRelease(job) {
+			for !c.commitRelease(job, outcome) {
 				time.Sleep(repeatDelay)
 			}
 		})
@@ -80,10 +85,10 @@ func (c *claimCall) startReleases(claimed ...ClaimedJob) {
 }
 
 // commitRelease returns false if it may have written nothing, and a later call may succeed.
-func (c *claimCall) commitRelease(claimed ClaimedJob) (isFinal bool) {
+func (c *claimCall) commitRelease(claimed ClaimedJob, outcome primakv.State) (isFinal bool) {
 	ctx := context.Background()
 	err := c.callOpenClient(func(client claimClient) error {
-		return client.Update(ctx, func(txn *primakv.Txn) error { return c.queue.releaseJob(ctx, txn, claimed, time.Now()) })
+		return client.Update(ctx, func(txn *primakv.Txn) error { return c.queue.releaseJob(ctx, txn, claimed, outcome, time.Now()) })
 	})
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
 		return c.settleTxn(unknown.ID) == primakv.Committed
@@ -124,7 +129,7 @@ func (c *claimCall) settleTxn(id primakv.TxnID) primakv.State {
 // releaseJob uncounts the attempt of claimed, which no worker has received. It makes the job Ready if claimed still holds
 // the lease, or if the job has since run out of attempts. It is idempotent, and ignores a claim that has not committed,
 // because it removes the token of claimed from the lease or from the revocation list.
-func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, now time.Time) error {
+func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, outcome primakv.State, now time.Time) error {
 	id := claimed.Job.ID
 	values, err := txn.BatchGet(ctx, [][]byte{q.keys.AppendJob(nil, id[:]), q.keys.AppendLease(nil, id[:])})
 	if err != nil || values[0] == nil {
@@ -149,7 +154,7 @@ func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, now
 		if err := q.putRevocations(ctx, txn, id, slices.Delete(tokens, index, index+1)); err != nil {
 			return err
 		}
-	case len(tokens) > 0 || !stored.isExpiredByRevocationOf(claimed.Job):
+	case outcome != primakv.Committed || len(tokens) > 0 || !stored.isExpiredByRevocationOf(claimed.Job):
 		return nil
 	}
 	if job.State == Dead && !stored.canRunAt(now) && job.canRunAt(now) && job.canRunAt(job.ReadyAt) {
@@ -179,6 +184,7 @@ func (j Job) canDescendFrom(claimed Job) bool {
 
 // isExpiredByRevocationOf recognizes what the RequeueStalled of an earlier version, which writes no revocation list,
 // makes of claimed in its last attempt. A new job with the same ID and no such list expires only with a new ReadyAt.
+// The claim must have committed, or the same record may be the result of another worker's attempt.
 func (j Job) isExpiredByRevocationOf(claimed Job) bool {
 	return j.State == Dead && j.countClaims() == claimed.countClaims() && j.Attempt == claimed.Attempt &&
 		j.MaxAttempts == claimed.MaxAttempts && j.ReadyAt.Equal(claimed.ReadyAt)

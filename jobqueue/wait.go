@@ -138,8 +138,8 @@ func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, l
 	leased := slices.DeleteFunc(claimed, func(job ClaimedJob) bool { return job.Job.State == Dead })
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
 		c.releases.Go(func() {
-			if c.settleTxn(unknown.ID) != primakv.Aborted {
-				c.startReleases(leased...)
+			if outcome := c.settleTxn(unknown.ID); outcome != primakv.Aborted {
+				c.startReleasesAfter(outcome, leased)
 			}
 		})
 	}

@@ -35,5 +35,5 @@ A release acts only if its token is in the lease or in the list, and removes it.
 
 ## Beside the previous release
 
-- Its `RequeueStalled` writes no list. A release still recognizes a job that this has made `Dead`, by its unchanged `ReadyAt`. If the job had attempts left, the claim stays counted. So the changelog says to upgrade the maintenance first.
+- Its `RequeueStalled` writes no list. A release still recognizes a job that this has made `Dead`, by its unchanged `ReadyAt`, if it [knows that its claim has committed](bug-release-uncounts-another-attempt.md). If the job had attempts left, the claim stays counted. So the changelog says to upgrade the maintenance first.
 - Its deletions leave the list of a job that has stalled, about 40 bytes. It goes with the next deletion of that ID.

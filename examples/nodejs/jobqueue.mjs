@@ -102,6 +102,7 @@ function uncountAttempt(job) {
 /**
  * Recognizes what the maintenance of an earlier version, which writes no revocation list, makes of claimed in its last attempt.
  * A failed attempt ends with a new readyAt, and a release changes attempt or maxAttempts.
+ * The claim must have committed, or the same record may be the result of another worker's attempt.
  */
 function isExpiredByRevocationOf(job, claimed) {
   return encodeJob(job).equals(encodeJob({ ...claimed, state: State.dead, endedAt: job.endedAt }));
@@ -337,7 +338,7 @@ export class Queue {
       await this.#gateway.commitTransaction(commit, this.#encodeLeaseKey(id), convertToMilliseconds(readClock() + this.#leaseDuration));
     } catch (error) {
       if (error instanceof OutcomeUnknownError) {
-        if (lease) this.#startRelease(lease, txn);
+        if (lease) this.#startRelease(lease, { undecidedTxn: txn });
         return this.#passEntry(partition, entry.key, keys);
       }
       if (error.code === "out_of_range" && lease) this.#startRelease(lease); // The claim may have committed.
@@ -356,17 +357,17 @@ export class Queue {
     } catch (error) {
       if (!(error instanceof LeaseLostError)) throw error;
     }
-    return this.#startRelease(lease);
+    return this.#startRelease(lease, { knownState: "COMMITTED" });
   }
 
-  /** Undoes the claim of lease in the background, through any outage. undecidedTxn is the claim's, if its outcome is unknown. */
-  #startRelease(lease, undecidedTxn) {
+  /** Undoes the claim of lease in the background, through any outage. undecidedTxn is the claim's, if an Abort may tell its state. */
+  #startRelease(lease, { knownState, undecidedTxn } = {}) {
     const releaseClaim = async (gateway) => {
-      const state = undecidedTxn && (await gateway.decideTransaction(undecidedTxn).catch(() => {})); // A transaction whose outcome has expired is decided too.
-      if (state === "ABORTED") return undefined; // Another worker's claim may have written the same record.
+      const state = undecidedTxn ? await gateway.decideTransaction(undecidedTxn).catch(() => {}) : knownState; // A transaction whose outcome has expired is decided too.
+      if (state === "ABORTED") return undefined;
       for (;;) {
         try {
-          return await gateway.runTransaction((txn) => this.#commitRelease(gateway, txn, lease));
+          return await gateway.runTransaction((txn) => this.#commitRelease(gateway, txn, lease, state === "COMMITTED"));
         } catch (error) {
           await pauseOrThrow(error);
         }
@@ -376,7 +377,7 @@ export class Queue {
   }
 
   /** Is idempotent: it removes lease.token from the lease or from the revocation list. */
-  async #commitRelease(gateway, txn, { job: claimed, token, partition }) {
+  async #commitRelease(gateway, txn, { job: claimed, token, partition }, isCommitted) {
     const [{ id }, now] = [claimed, readClock()];
     const keys = [this.#encodeJobKey(id), this.#encodeLeaseKey(id), this.#encodeRevocationsKey(id)];
     const [jobKey, leaseKey, revocationsKey] = keys;
@@ -391,7 +392,7 @@ export class Queue {
       const storedExpiry = storedLease.readBigUInt64BE(leaseExpiryOffset); // A renewal may have committed.
       job = requeueOrExpire(job, now, now);
       mutations = [buildDelete(leaseKey), ...this.#buildMove(State.running, storedExpiry, job, partition)];
-    } else if (revocations.length ? tokenOffset % tokenSize === revocationsHeaderSize : isExpiredByRevocationOf(stored, claimed)) {
+    } else if (revocations.length ? tokenOffset % tokenSize === revocationsHeaderSize : isCommitted && isExpiredByRevocationOf(stored, claimed)) {
       const remaining = concatenateBytes(revocations.subarray(0, tokenOffset), revocations.subarray(tokenOffset + tokenSize));
       mutations = [remaining.length > revocationsHeaderSize ? buildPut(revocationsKey, remaining) : buildDelete(revocationsKey)];
       if (stored.state === State.dead && !canRunAt(stored, now) && canRunAt(job, now) && canRunAt(job, job.readyAt)) {

@@ -65,6 +65,7 @@ class Job:
         """Recognizes what the maintenance of an earlier version, which writes no revocation list, makes of claimed in its last attempt.
 
         A failed attempt ends with a new ready_at, and a release changes attempt or max_attempts.
+        The claim must have committed, or the same record may be the result of another worker's attempt.
         """
         return self == replace(claimed, state=DEAD, ended_at=self.ended_at)
 
@@ -345,7 +346,7 @@ class Queue:
         except OutcomeUnknownError:
             self._pass_entry(partition, entry_key, keys)
             if lease:
-                self._start_release(lease, scan["txn"])
+                self._start_release(lease, undecided_txn=scan["txn"])
             return None
         except GatewayError as error:
             if error.code == "out_of_range" and lease:  # The claim may have committed.
@@ -360,27 +361,28 @@ class Queue:
             if not lease.job.is_overdue_at(time.time_ns()):
                 self.renew_lease(lease, duration)
                 return lease
-        self._start_release(lease)
+        self._start_release(lease, "COMMITTED")
         return None
 
-    def _start_release(self, lease, undecided_txn=""):
-        """Undoes the claim of lease on a thread, through any outage. undecided_txn is the claim's, if its outcome is unknown."""
+    def _start_release(self, lease, known_state="", undecided_txn=""):
+        """Undoes the claim of lease on a thread, through any outage. undecided_txn is the claim's, if an Abort may tell its state."""
 
         def release_claim():
-            gateway = Gateway(self._gateway.endpoints)
+            gateway, state = Gateway(self._gateway.endpoints), known_state
             if undecided_txn:
                 with contextlib.suppress(GatewayError):  # A transaction whose outcome has expired is decided too.
-                    if gateway.decide_transaction(undecided_txn) == "ABORTED":
-                        return None  # Another worker's claim may have written the same record.
+                    state = gateway.decide_transaction(undecided_txn)
+            if state == "ABORTED":
+                return None
             while True:
                 try:
-                    return gateway.run_transaction(lambda txn: self._commit_release(gateway, txn, lease))
+                    return gateway.run_transaction(lambda txn: self._commit_release(gateway, txn, lease, state == "COMMITTED"))
                 except GatewayError as error:
                     pause_or_raise(error)
 
         threading.Thread(target=release_claim, daemon=True).start()
 
-    def _commit_release(self, gateway, txn, lease):
+    def _commit_release(self, gateway, txn, lease, is_committed):
         """Is idempotent: it removes lease.token from the lease or from the revocation list."""
         job_id, partition, now = lease.job.id, lease.partition, time.time_ns()
         keys = job_key, lease_key, revocations_key = self._encode_job_key(job_id), self._encode_lease_key(job_id), self._encode_revocations_key(job_id)
@@ -395,7 +397,7 @@ class Queue:
             stored_expiry = int.from_bytes(stored_lease[LEASE_EXPIRY], "big")  # A renewal may have committed.
             job = requeue_or_expire(job, now, now)
             mutations = [build_delete(lease_key), *self._build_move(RUNNING, stored_expiry, job, partition)]
-        elif lease.token in tokens or (not tokens and stored.is_expired_by_revocation_of(lease.job)):
+        elif lease.token in tokens or (is_committed and not tokens and stored.is_expired_by_revocation_of(lease.job)):
             tokens = [token for token in tokens if token != lease.token]
             mutations = [build_put(revocations_key, REVOCATIONS_HEADER + b"".join(tokens)) if tokens else build_delete(revocations_key)]
             if stored.state == DEAD and not stored.can_run_at(now) and job.can_run_at(max(now, job.ready_at)):

@@ -195,6 +195,35 @@ func TestExampleWorkersReleaseNoAbortedClaim(t *testing.T) {
 	})
 }
 
+func TestExampleWorkersUncountNoOtherAttemptAfterAnExpiredOutcome(t *testing.T) {
+	runForEachInterpreter(t, func(t *testing.T, e interceptedExample) {
+		job := e.enqueueJob(jobqueue.Job{MaxAttempts: 1})
+		outcomeExpired := make(chan struct{})
+		worker := e.start(func(call interceptedCall) {
+			if !call.isCommit(1) {
+				call.forward(call.writer)
+				return
+			}
+			_, err := e.WaitAndClaim(t.Context(), e.client, queueTenant, 1)
+			assert.NoError(t, err)
+			e.revokeLeaseWithoutList(job.ID, time.Hour)
+			call.respondWithError("out_of_range")
+			close(outcomeExpired)
+		}, singleJobScripts[e.interpreter])
+		select {
+		case <-outcomeExpired:
+		case <-newContext(t).Done():
+			t.Fatal("the worker has not sent the Commit of its claim")
+		}
+		e.enqueueJob(jobqueue.Job{}) // A release takes fewer calls than this job.
+		result := worker.wait()
+		require.Zero(t, result.exitCode, "%s", result)
+		stored := e.getJob(job.ID)
+		require.Equal(t, jobqueue.Dead, stored.State)
+		require.Zero(t, stored.UncountedClaims)
+	})
+}
+
 func TestExampleWorkersReleaseAClaimOfUnknownOutcome(t *testing.T) {
 	runForEachInterpreter(t, func(t *testing.T, e interceptedExample) {
 		e.enqueueJob(jobqueue.Job{MaxAttempts: 1})
