@@ -34,7 +34,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 }
 
 // Close aborts the transactions that have not reached their commit point, waits up to 2 s for the
-// others to release their locks, and closes the connections. Later calls on c fail. A transaction
+// release of all locks and reservations, and closes the connections. Later calls on c fail. A transaction
 // whose Prepare has returned stays prepared, for any other client to decide.
 //
 // First, Close ends the calls of jobqueue's WaitAndClaim, and waits up to 10 s for the release of the claims that they have

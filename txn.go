@@ -44,7 +44,8 @@ type ScanOptions struct {
 	KeysOnly bool
 	// SkipLocked omits the entries that another transaction has locked, changed or reserved, and
 	// reserves the others for 500 ms, so that concurrent workers get different entries. Only the
-	// returned keys count as read, and a short or empty result proves nothing.
+	// returned keys count as read, and a short or empty result proves nothing. The call that ends the
+	// transaction waits up to 500 ms for their release, also after the end of its context.
 	SkipLocked bool
 }
 

@@ -3,9 +3,11 @@ package jobqueue
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/queue/layout"
 )
 
@@ -26,14 +28,15 @@ const (
 // a transaction that has ended, so only a reservation that its owner has confirmed shows that a job is not free. Any other
 // is confirmed, replaced by a lock or ended within rpc.ReservationTimeout.
 func (q *Queue) takeHeadAfterReservations(ctx context.Context, txn Txn, state State, tenant string, partition int, latest time.Time, limit int) (jobs []indexedJob, isHiding bool, err error) {
-	target := getClientTxn(txn)
-	if target == nil {
-		return q.takeHead(ctx, txn, state, tenant, partition, latest, limit)
+	var scanner atomic.Pointer[client.Txn]
+	if scanner.Store(getClientTxn(txn)); scanner.Load() == nil {
+		ctx = client.WithProbe(ctx, &scanner) // Another implementation may still scan with the Go client.
 	}
 	checkedCount := 0 // The first scan starts behind the entries that earlier operations of txn have skipped.
 	for delay := minReservationPollDelay; ; delay = min(2*delay, maxReservationPollDelay) {
 		jobs, isHiding, err = q.takeHead(ctx, txn, state, tenant, partition, latest, limit)
-		if len(jobs) > 0 || isHiding || err != nil || target.CountUnconfirmedPages() == checkedCount {
+		target := scanner.Load()
+		if len(jobs) > 0 || isHiding || err != nil || target == nil || target.CountUnconfirmedPages() == checkedCount {
 			return jobs, isHiding, err
 		}
 		checkedCount = target.CountUnconfirmedPages()

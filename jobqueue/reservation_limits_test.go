@@ -1,7 +1,9 @@
 package jobqueue
 
 import (
+	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/rpc"
 	"github.com/primakv/primakv/primakvtest"
 	"github.com/primakv/primakv/test/knownbug"
 	"github.com/primakv/primakv/test/testcluster"
@@ -19,6 +22,13 @@ import (
 type opaqueTxn struct{ Txn }
 
 func (opaqueTxn) Unwrap() *primakv.Txn { return nil }
+
+// remoteTxn is an opaqueTxn whose scans get no value of their context, like those of a Txn that calls the gateway.
+type remoteTxn struct{ opaqueTxn }
+
+func (t remoteTxn) Scan(_ context.Context, start, end []byte, options primakv.ScanOptions) iter.Seq2[primakv.KeyValue, error] {
+	return t.opaqueTxn.Scan(context.Background(), start, end, options)
+}
 
 // claimAndRollBack returns nil or ErrEmpty, the result of one Claim in the Txn that wrap returns.
 func (f releaseFixture) claimAndRollBack(wrap func(*primakv.Txn) Txn) error {
@@ -32,33 +42,93 @@ func (f releaseFixture) claimAndRollBack(wrap func(*primakv.Txn) Txn) error {
 	return err
 }
 
-// A closed client, like a dead one, releases no reservation of an open transaction. See journal/reservation-confirmation.md.
-func TestReservationOfADeadClientCausesNoErrEmpty(t *testing.T) {
+// claimDirectly is claimAndRollBack without a wrapper.
+func (f releaseFixture) claimDirectly() error {
+	return f.claimAndRollBack(func(txn *primakv.Txn) Txn { return txn })
+}
+
+// startClusterWithOneJob also returns a function that opens a further client.
+func startClusterWithOneJob(t *testing.T) (f releaseFixture, openClient func() *primakv.Client) {
 	cluster, err := testcluster.Start(t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Close()) })
-	openClient := func() *primakv.Client {
-		client, err := primakv.Open(t.Context(), primakv.Config{Endpoints: cluster.Endpoints()})
+	openClient = func() *primakv.Client {
+		opened, err := primakv.Open(t.Context(), primakv.Config{Endpoints: cluster.Endpoints()})
 		require.NoError(t, err)
-		t.Cleanup(func() { assert.NoError(t, client.Close()) })
-		return client
+		t.Cleanup(func() { assert.NoError(t, opened.Close()) })
+		return opened
 	}
-	f, worker := enqueueSingleAttemptJobs(t, openClient(), 1), openClient()
-	claimJob := func() error { return f.claimAndRollBack(func(txn *primakv.Txn) Txn { return txn }) }
-	txn, err := worker.Begin(t.Context())
-	require.NoError(t, err)
-	_, _, err = f.queue.Claim(t.Context(), txn, testTenant, 0, time.Now())
-	require.NoError(t, err)
-	_ = claimJob() // This waits for the confirmation of the reservation.
-	require.NoError(t, worker.Close())
+	return enqueueSingleAttemptJobs(t, openClient(), 1), openClient
+}
 
-	knownbug.ExpectRace(t, claimJob()) // On a busy machine, the reservation can expire first.
-	require.Eventually(t, func() bool { return claimJob() == nil }, time.Minute, 10*time.Millisecond)
+// claimUntilConfirmed returns once txn has confirmed its reservation of the only job, or that has expired.
+func (f releaseFixture) claimUntilConfirmed(txn *primakv.Txn) {
+	_, _, err := f.queue.Claim(f.Context(), txn, testTenant, 0, time.Now())
+	require.NoError(f, err)
+	_ = f.claimDirectly()
+}
+
+// beginConfirmedClaim leaves a transaction of worker open after claimUntilConfirmed.
+func (f releaseFixture) beginConfirmedClaim(worker *primakv.Client) {
+	txn, err := worker.Begin(f.Context())
+	require.NoError(f, err)
+	f.claimUntilConfirmed(txn)
+}
+
+func TestReservationOfAClosedClientCausesNoErrEmpty(t *testing.T) {
+	f, openClient := startClusterWithOneJob(t)
+	worker := openClient()
+	f.beginConfirmedClaim(worker)
+	require.NoError(t, worker.Close())
+	require.NoError(t, f.claimDirectly())
+}
+
+// The cancellations end the Update in its scan, its read and each phase of its commit.
+func TestCancelledClaimCausesNoErrEmpty(t *testing.T) {
+	f, openClient := startClusterWithOneJob(t)
+	worker := openClient()
+	for index := range 600 {
+		ctx, cancel := context.WithCancel(t.Context())
+		startedAt := time.Now()
+		err := worker.Update(ctx, func(txn *primakv.Txn) error {
+			time.AfterFunc(time.Duration(index%60)*25*time.Microsecond, cancel)
+			_, _, err := f.queue.Claim(ctx, txn, testTenant, 0, time.Now())
+			return err
+		})
+		cancel()
+		switch unknown, isUnknown := errors.AsType[*primakv.OutcomeUnknownError](err); {
+		case err == nil, isUnknown && f.settleTxn(unknown.ID) == primakv.Committed:
+			f.update(func(txn *primakv.Txn) error {
+				_, err := f.queue.Enqueue(t.Context(), txn, Job{ID: NewID(), Tenant: testTenant})
+				return err
+			})
+		case isUnknown, time.Since(startedAt) >= rpc.ReservationTimeout: // The job may still be locked.
+			_, err := f.queue.waitForJob(t.Context(), f.direct, testTenant)
+			require.NoError(t, err)
+		default:
+			require.ErrorIs(t, err, context.Canceled)
+			require.NoError(t, f.claimDirectly(), "claim %d", index)
+		}
+	}
 }
 
 // See journal/reservation-confirmation.md.
+func TestReservationOfADeadClientCausesNoErrEmpty(t *testing.T) {
+	f, openClient := startClusterWithOneJob(t)
+	f.beginConfirmedClaim(openClient())       // The client sends nothing more for the reservation, as if it had died.
+	knownbug.ExpectRace(t, f.claimDirectly()) // On a busy machine, the reservation can expire first.
+	require.Eventually(t, func() bool { return f.claimDirectly() == nil }, time.Minute, 10*time.Millisecond)
+}
+
 func TestReservationWithoutAnOwnerCausesNoErrEmptyInAnotherTxn(t *testing.T) {
 	f := enqueueSingleAttemptJobs(t, primakvtest.StartCluster(t), 1)
 	f.reserveWithoutOwner(Ready)
-	knownbug.ExpectRace(t, f.claimAndRollBack(func(txn *primakv.Txn) Txn { return opaqueTxn{txn} })) // As above.
+	require.NoError(t, f.claimAndRollBack(func(txn *primakv.Txn) Txn { return opaqueTxn{txn} }))
+}
+
+// See journal/reservation-confirmation.md.
+func TestReservationWithoutAnOwnerCausesNoErrEmptyInARemoteTxn(t *testing.T) {
+	f := enqueueSingleAttemptJobs(t, primakvtest.StartCluster(t), 1)
+	f.reserveWithoutOwner(Ready)
+	knownbug.ExpectRace(t, f.claimAndRollBack(func(txn *primakv.Txn) Txn { return remoteTxn{opaqueTxn{txn}} })) // As above.
 }

@@ -16,6 +16,7 @@ import (
 // A wrapper of a *primakv.Txn either has its method Unwrap, as one that embeds it does, or forwards BatchGet with its
 // context: without Unwrap, each operation starts with a BatchGet of no keys. Any other implementation
 // must not commit while an operation runs, reads the partition counts in its own transactions, and passes no job in an outage.
+// Unless its Scan forwards its context to a *primakv.Txn, it can also get ErrEmpty for 500 ms after a node's pause.
 // If a wrapper blocks an operation for a second while Commit waits for it, as one that holds a mutex in all its methods
 // does, the transaction fails with primakv.ErrTxnAborted.
 type Txn interface {

@@ -24,9 +24,6 @@ The fields are only sent, so they need no cluster version. A leader of c4ec086 s
 Two alternating runs of 6 s each, on 4 shared CPUs: `bench jobqueue --tenants 1 --backlog 10 --workers 64`, in which half of the claims are empty, had 5,840 and 8,190 txn/s before, and 4,902 and 7,458 after.
 With the default flags it had 11,634 and 11,879 before, and 14,015 and 15,423 after, which is presumably noise. The later build also had other fixes.
 
-**Limits.** A client that dies, or whose context ends, after its confirmation hides the job for the rest of the documented 500 ms. A `jobqueue.Txn` that does not wrap the Go client does not see the report.
-
-## Verdict of an independent reviewer (a model)
-
-**A dead client (`TestReservationOfADeadClientCausesNoErrEmpty`): proven,** since the leader cannot tell it from an open transaction, whose job a claim must skip. `Client.Close` could release the reservations of open transactions, and does not.
-**Another `Txn` (`TestReservationWithoutAnOwnerCausesNoErrEmptyInAnotherTxn`): a fix is left.** It needs an optional method by which such an implementation reports unconfirmed reservations. Both tests are expected failures.
+**Limits.** A client that dies after its confirmation hides the job for the rest of the documented 500 ms. An independent reviewer (a model) accepted the proof: the leader cannot tell it from an open transaction,
+whose job a claim must skip (`TestReservationOfADeadClientCausesNoErrEmpty`, an expected failure). A client that [closes or is cancelled](bug-claim-misses-a-closed-or-cancelled-claim.md) releases its reservations first.
+A `jobqueue.Txn` that calls the gateway [does not see the report](bug-claim-in-another-txn-ignores-unconfirmed-reservations.md).

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/coordinator"
@@ -11,19 +12,25 @@ import (
 // wrappedOperationTimeout is how long a commit waits for an operation on a wrapper that does not read.
 const wrappedOperationTimeout = time.Second
 
-// probeKey is the context key of the **Txn that FindTxn waits for.
+// probeKey is the context key of the result of WithProbe.
 type probeKey struct{}
 
+// WithProbe returns a context with which a Scan, or a BatchGet of no keys, stores its Txn in found.
+func WithProbe(ctx context.Context, found *atomic.Pointer[Txn]) context.Context {
+	return context.WithValue(ctx, probeKey{}, found)
+}
+
 // FindTxn returns the Txn to which batchGet forwards, through any wrappers, or nil. It reads nothing.
-func FindTxn(ctx context.Context, batchGet func(context.Context, [][]byte) ([][]byte, error)) (found *Txn) {
-	_, _ = batchGet(context.WithValue(ctx, probeKey{}, &found), nil) // The next real call reports any failure.
-	return found
+func FindTxn(ctx context.Context, batchGet func(context.Context, [][]byte) ([][]byte, error)) *Txn {
+	var found atomic.Pointer[Txn]
+	_, _ = batchGet(WithProbe(ctx, &found), nil) // The next real call reports any failure.
+	return found.Load()
 }
 
 func (t *Txn) answerProbe(ctx context.Context) (isProbe bool) {
-	found, isProbe := ctx.Value(probeKey{}).(**Txn)
+	found, isProbe := ctx.Value(probeKey{}).(*atomic.Pointer[Txn])
 	if isProbe {
-		*found = t
+		found.Store(t)
 	}
 	return isProbe
 }

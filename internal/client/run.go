@@ -77,7 +77,7 @@ func (t *Txn) runAttempt(ctx context.Context, body func(*Txn) error) (err error)
 		defer t.mutex.Unlock()
 		if t.txn.Discard(err); !hasBodySucceeded {
 			err = t.rollBackBody(ctx, err)
-			t.waitForReleases(ctx)
+			t.waitForReleases()
 		}
 		t.recordGeneration()
 		t.txn.RecycleWrites()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/rpc"
 )
 
 // Txn is safe for concurrent use: its methods run one at a time.
@@ -161,6 +162,7 @@ func (t *Txn) BatchGet(ctx context.Context, keys [][]byte) ([][]byte, error) {
 
 // Scan implements primakv.Txn.Scan. The loop body may use the transaction.
 func (t *Txn) Scan(ctx context.Context, keyRange coordinator.KeyRange, options coordinator.ScanOptions) iter.Seq2[coordinator.KeyValue, error] {
+	t.answerProbe(ctx)
 	return t.ScanWithProgress(ctx, keyRange, options, func() {})
 }
 
@@ -310,9 +312,12 @@ func (t *Txn) runTask(ctx context.Context, start func(*coordinator.Txn, func(err
 	return t.client.waitForTask(ctx, w, start(t.txn, w.done))
 }
 
-// waitForReleases keeps an ended transaction from hiding entries from a scan that follows it on another client.
-func (t *Txn) waitForReleases(ctx context.Context) {
+// waitForReleases keeps an ended transaction from hiding entries from a scan that follows it on another client. It
+// outlasts the context of its caller, whose end may be why the transaction has ended.
+func (t *Txn) waitForReleases() {
 	if t.txn.MayHoldReservations() {
+		ctx, cancel := context.WithTimeout(context.Background(), rpc.ReservationTimeout)
+		defer cancel()
 		_ = t.client.fetch(ctx, fetchFunc(t.txn.WaitForReleases)) // An interruption does not change the outcome.
 	}
 }
@@ -331,7 +336,7 @@ func (t *Txn) finish(ctx context.Context, run func(context.Context) error) error
 	}
 	err := run(ctx)
 	t.checkShards(ctx, err)
-	t.waitForReleases(ctx)
+	t.waitForReleases()
 	if errors.Is(err, coordinator.ErrClosed) && t.txn.IsInDoubt() && !errors.Is(err, coordinator.ErrOutcomeUnknown) {
 		return t.txn.RecordInterruption(err)
 	}

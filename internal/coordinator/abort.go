@@ -94,7 +94,9 @@ func (m *commit) cancelPrewrites() {
 
 // abortAlone ends a commit that nobody else can complete, so the caller need not wait for the primary.
 func (m *commit) abortAlone(cause error) {
-	if m.sentCount > 0 {
+	if m.mustWaitForAbort() && m.txn.queueScans.hasScan() { // The locks have replaced its reservations.
+		m.abortParticipants(cause, m.txn.trackRelease())
+	} else if m.sentCount > 0 {
 		m.abortParticipants(cause, func() {})
 	}
 	m.stop(stateAborted, cause)

@@ -102,6 +102,7 @@ type Coordinator struct {
 	isHeartbeatScheduled bool
 	abortCount           int // Abort requests that no caller waits for.
 	recoveryCount        int // The recoveries in progress.
+	releaseCount         int // The unfinished calls of Txn.trackRelease.
 
 	queueEntries       list[queueEntry] // Those that this coordinator renews.
 	isRenewalScheduled bool
@@ -137,7 +138,7 @@ func (c *Coordinator) ShardCount() int { return c.shardCount }
 func (c *Coordinator) ClusterTag() ClusterTag { return c.clusterTag }
 
 // Drain refuses new transactions and recoveries, aborts the commits that have not sent Commit and releases
-// the pin. It calls done once every remaining commit, abort and recovery has been answered and has passed its
+// the pin and the reservations. It calls done once every remaining commit, abort, release and recovery has been answered and has passed its
 // Finalize requests to the router. It may be called once.
 func (c *Coordinator) Drain(done func()) {
 	c.loop.Post(func() {
@@ -145,6 +146,9 @@ func (c *Coordinator) Drain(done func()) {
 		c.failWaitingTxns()
 		for running := range c.commits.iterate {
 			running.abortForDrain()
+		}
+		for t := range c.pin.txns.iterate {
+			t.releaseReservations()
 		}
 		c.releasePin()
 		c.closeWatches()
@@ -154,7 +158,7 @@ func (c *Coordinator) Drain(done func()) {
 }
 
 func (c *Coordinator) checkDrained() {
-	if done := c.onDrained; done != nil && c.commits.isEmpty() && c.abortCount == 0 && c.recoveryCount == 0 {
+	if done := c.onDrained; done != nil && c.commits.isEmpty() && c.abortCount == 0 && c.recoveryCount == 0 && c.releaseCount == 0 {
 		c.onDrained = nil
 		done()
 	}

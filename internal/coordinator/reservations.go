@@ -16,7 +16,7 @@ const reservationConfirmDelay = rpc.ReservationTimeout / 10
 
 // reservationReleases tracks the end of a transaction's reservations. It belongs to the loop, except for isIncomplete.
 type reservationReleases struct {
-	pendingCount int         // The unanswered requests.
+	pendingCount int         // The unanswered requests. See trackRelease.
 	isIncomplete atomic.Bool // There is such a request, or an element of Txn.reservedKeys or resentScanShards.
 	waiters      []func(error)
 	// resentScanShards may get another copy of a scan, whose response and so whose reservations the transaction never sees.
@@ -26,8 +26,8 @@ type reservationReleases struct {
 // MayHoldReservations reports whether WaitForReleases is needed.
 func (t *Txn) MayHoldReservations() bool { return t.releases.isIncomplete.Load() }
 
-// WaitForReleases calls done once the reservations that t has released so far hide no entry from another client: the leaders
-// have answered, or rpc.ReservationTimeout has passed. A caller may stop waiting for done.
+// WaitForReleases calls done once the reservations that t has released so far, and the locks of its cancelled commit, hide no entry
+// from another client: the leaders have answered, or the requests have timed out. A caller may stop waiting for done.
 func (t *Txn) WaitForReleases(done func(error)) {
 	t.coordinator.loop.Post(func() {
 		t.releases.waiters = append(t.releases.waiters, done)
@@ -67,7 +67,7 @@ func (t *Txn) recordReservations(entries []*wire.KeyValue) {
 	for _, entry := range entries {
 		t.reservedKeys = append(t.reservedKeys, entry.Key)
 	}
-	if t.updateReleases(); t.isReleased {
+	if t.updateReleases(); t.isReleased || t.coordinator.isClosed {
 		t.releaseReservations()
 	}
 }
@@ -79,7 +79,7 @@ func (t *Txn) scheduleConfirmation(shard keyspace.GroupID, page *wire.ScanRespon
 		return
 	}
 	t.coordinator.loop.After(reservationConfirmDelay, func() {
-		if len(t.reservedKeys) == 0 {
+		if len(t.reservedKeys) == 0 || t.pinNode.item == nil { // Drain releases only the reservations of pinned transactions.
 			return
 		}
 		body := &wire.ConfirmReservationsRequest{Owner: t.getReservationOwner(), ReservationId: page.ReservationId}
@@ -135,12 +135,21 @@ func (t *Txn) releaseSomeReservations(isReleased map[string]bool) {
 func (t *Txn) sendReleases(keys [][]byte) { t.buildReleases(keys, t.sendRelease) }
 
 func (t *Txn) sendRelease(request *wire.Request) {
+	finish := t.trackRelease()
+	t.coordinator.router.Call(request, rpc.ReservationTimeout, func(*wire.Response) { finish() })
+}
+
+// trackRelease makes WaitForReleases and Drain wait until finish is called.
+func (t *Txn) trackRelease() (finish func()) {
 	t.releases.pendingCount++
+	t.coordinator.releaseCount++
 	t.releases.isIncomplete.Store(true)
-	t.coordinator.router.Call(request, rpc.ReservationTimeout, func(*wire.Response) {
+	return func() {
 		t.releases.pendingCount--
+		t.coordinator.releaseCount--
 		t.updateReleases()
-	})
+		t.coordinator.checkDrained()
+	}
 }
 
 func (t *Txn) newRelease(shard keyspace.GroupID, keys [][]byte) *wire.Request {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,4 +69,33 @@ func TestFailedCallOfAResumedTransactionReleasesOnlyItsOwnKeys(t *testing.T) {
 	h.fetchReservedEntry(txn, true)
 	txn.Release()
 	require.Equal(t, [][]byte{key2}, h.expectSent("releasereservations@2")[0].GetReleaseReservations().Keys)
+}
+
+func TestDrainWaitsForTheReleaseOfAnOpenTransactionsReservations(t *testing.T) {
+	h := newHarness(t)
+	h.fetchReservedEntry(h.begin(Options{}), false)
+	drained := h.startDrain()
+	require.Equal(t, [][]byte{key2}, h.expectSent("releasereservations@2")[0].GetReleaseReservations().Keys)
+	require.False(t, drained.isDone)
+	h.answer(emptyResponse, "releasereservations@2")
+	drained.expect()
+}
+
+func TestWaitForReleasesCoversTheAbortOfACancelledCommit(t *testing.T) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	txn.queueScans.findOrAddScan(KeyRange{Start: key2})
+	committed, task := h.commit(h.put(txn, key1, key2))
+	h.lockPrimary(1)
+	task.Cancel(context.Canceled)
+	h.skipSent()
+	committed.expect(context.Canceled)
+
+	require.True(t, txn.MayHoldReservations())
+	released := h.newResult()
+	txn.WaitForReleases(released.set)
+	h.skipSent()
+	require.False(t, released.isDone)
+	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
+	released.expect()
 }
