@@ -43,9 +43,24 @@ A first version missed that the second claim of a transaction starts behind the 
 `TestFailedCallOfAResumedTransactionReleasesOnlyItsOwnKeys` failed before. The fault run above was not repeated.
 
 **What remains.** If the scan has failed or the release is lost, claims can take later jobs before the reserved one for 500 ms (`TestClaimPassesNoJobWhoseReservationHasNoOwner`, an expected failure). The entry
-looks like that of a concurrent claim. A claim that waited for all reservations before its own entry would close that, at the price of a further scan in almost every claim of a busy partition. That was not attempted.
+looks like that of a concurrent claim.
 
-## Verdict of an independent reviewer (a model)
+## Attempt at the remaining case, undone
 
-**A fix is left, and nothing proves the remaining case impossible.** A claim whose page has skipped an unconfirmed reservation could release its own entry and scan again, as it does before `ErrEmpty`; that would serialize the claims of a busy partition.
-Doing so only for a reservation that is still unconfirmed after 100 ms would spare running Go claims and shorten the 500 ms to that, but would stall claims beside a slow gateway worker, which confirms nothing.
+An independent reviewer (a model) had found no proof for it. So a claim whose page had skipped an unconfirmed reservation kept its own entry, and scanned again until a page had skipped none.
+That serialized the claims of a partition, so a second variant also confirmed each reservation at once. It passed the test above. Two alternating runs each, with clients and nodes on 3 CPUs:
+
+| variant | `bench jobqueue --tenants 1 --workers 64 --abandon 0`, txn/s | claims/s of 8 Go workers beside one resumed transaction, as of the gateway, that holds each job for 100 ms |
+| --- | --- | --- |
+| unchanged | 3,218; 3,101 | 620; 713 |
+| waits | 1,804; 1,793 | not run |
+| waits, and confirms at once | 3,091; 2,753 | 76; 78 |
+
+The first column would be an acceptable cost. The attempt was undone for two new bugs, which take no fault and so are worse than this one:
+
+- Beside a gateway worker's open claim, a `Claim` blocked for 500 ms and then took the same job, although another was free. Concurrent claims must get different jobs.
+- The slowest worker set the pace of all others in its partition.
+
+A flag in the request could exempt the gateway and the previous release from the wait (reasoned). Their late copies would then remain, and one Go client on a slow link would still hold up every claim, by up to 500 ms.
+No variant can avoid that: until a confirmation arrives, a leader has the same messages from a live, distant owner as from one that has ended. A claim that keeps the order in the second case must also wait in the first.
+Waiting only for reservations that are 100 ms old would shorten the wrong order, but not remove it, and has both new bugs.
