@@ -21,6 +21,8 @@ Seconds until a leader serves, in virtual time with 8 seeds. A write is two sync
 | 14 s | 126 to 164 | 41 to 70 | 55 to 69 |
 | 24 s | 215 to 275 | 71 to 119 | 71 to 119 |
 
-**What remains.** The election and the first commit need the slow disk, for 3 to 5 writes in a row. With an empty directory, the tester's first read took 150 s at syncs of 6 s, and 330 s at 12 s. Real processes were not measured again.
+On three processes with 4 groups and syncs of 7 s, in two runs each, a scan failed for 240 s before, during 10 and 11 elections. It now succeeded after 130 and 214 s, and 3 and 4 elections.
 
-**Test.** `TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica` fails without either change.
+**What remains** is a known issue. The election and the first commit need the slow disk, for 3 to 5 writes in a row. With an empty directory, the tester's first read took 150 s at syncs of 6 s, and 330 s at 12 s.
+
+**Test.** `TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica` fails without either change. `TestGroupServesWithinAMinuteBesideASlowDiskAndAStaleReplica` is an expected failure for the remaining wait.

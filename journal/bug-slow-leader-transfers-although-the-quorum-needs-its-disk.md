@@ -10,4 +10,5 @@
 
 **Cost.** Until another voter returns, reads that miss the cache, and snapshots, use the slow disk. If such a leader stops leading without a disconnect, its follower notices after 0.7 s instead of 0.2 s.
 
-**Test.** `TestSlowLeaderKeepsItsLeadershipIfTheQuorumNeedsItsDisk`, in virtual time. It also checks the follower, and the transfer after the third node's return. The pause was not measured again on real processes.
+**Test.** `TestSlowLeaderKeepsItsLeadershipIfTheQuorumNeedsItsDisk`, in virtual time. It also checks the follower, and the transfer after the third node's return.
+On two of three processes with syncs of 1.5 s on one, in two runs each, the longest read took 10 and 22 s before, with 4 elections. It now took under 0.1 s, with none.

@@ -7,18 +7,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
+const slowWriteLatency = 24 * time.Second // Two syncs of 12 s.
+
+// startWithSlowDiskAndStaleReplica restarts the leader, node 1, on a stale copy beside the slow disk of node 3.
 // See journal/bug-repeated-elections-beside-a-slow-disk-and-a-stale-replica.md.
-func TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica(t *testing.T) {
-	const writeLatency = 24 * time.Second // Two syncs of 12 s.
+func startWithSlowDiskAndStaleReplica(t *testing.T) *testCluster {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
-	c.getNode(3).syncDelay = writeLatency
+	c.getNode(3).syncDelay = slowWriteLatency
 	c.writeEverySecond(6)
 	restore := c.copyDisk(1)
 	c.writeEverySecond(1)
 	restore()
 	c.start(1)
+	return c
+}
+
+func TestGroupServesWithinAMinuteBesideASlowDiskAndAStaleReplica(t *testing.T) {
+	c := startWithSlowDiskAndStaleReplica(t)
+	knownbug.Expect(t, c.checkServes())
+	c.waitUntil(2*slowWriteLatency, func() bool { return c.findLeader(0) != 0 })
+}
+
+func TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica(t *testing.T) {
+	c := startWithSlowDiskAndStaleReplica(t)
 	leaderTerms := map[uint64]bool{}
 	c.advanceUntil(5*time.Minute, func() bool {
 		if leaderID := c.findLeader(0); leaderID != 0 {
@@ -33,7 +47,7 @@ func TestGroupElectsOneLeaderBesideASlowDiskAndAStaleReplica(t *testing.T) {
 	require.NotZero(t, c.findLeader(0))
 
 	c.getNode(3).syncDelay = 0
-	c.Advance(2 * writeLatency)
+	c.Advance(2 * slowWriteLatency)
 	c.write(0, 1)
 }
 
