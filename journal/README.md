@@ -12,7 +12,7 @@ A bug entry can belong to several topics.
 | Contention | [wait-queue](wait-queue.md), [range-retry-queues](range-retry-queues.md), [inferred-retry-loops](inferred-retry-loops.md), [contended-loads](contended-loads.md) | `{starve,-turn,deadlock,retry}` |
 | Timestamps and retention | [request-timestamps](request-timestamps.md), [oracle-confirmation](oracle-confirmation.md), [gc-watermarks](gc-watermarks.md) | `{clock,timestamp,oracle,watermark,-pin,expire}` |
 | Job queue and watches | [jobqueue](jobqueue.md), [queue-migration](queue-migration.md), [queue-unreturned-claims](queue-unreturned-claims.md), [queue-revocation-list](queue-revocation-list.md), [queue-generations](queue-generations.md), [queue-repair](queue-repair.md), [reservation-confirmation](reservation-confirmation.md), [queue-delivery-bounds](queue-delivery-bounds.md), [watches](watches.md), [example-workers](example-workers.md) | `{job,claim,worker,count,partition,batch,queue,watch,-wait-,delete-oldest,complete-if,due-timer,producer}` |
-| Replication and elections | [continuous-trust](continuous-trust.md), [leader-rollback](leader-rollback.md), [relayed-votes](relayed-votes.md), [forked-terms](forked-terms.md), [lost-state](lost-state.md), [restart-marker](restart-marker.md), [learner-only-return](learner-only-return.md), [joint-consensus](joint-consensus.md), [election-model](election-model.md), [election-timer](election-timer.md), [raft-input](raft-input.md), [snapshot-transfer](snapshot-transfer.md), [replication-review](replication-review.md), [library-review](library-review.md) | `{election,campaign,vote,replica,leader,follower,snapshot,lost-state,marker}` |
+| Replication and elections | [continuous-trust](continuous-trust.md), [leader-rollback](leader-rollback.md), [relayed-votes](relayed-votes.md), [forked-terms](forked-terms.md), [lost-state](lost-state.md), [restart-marker](restart-marker.md), [reported-commits](reported-commits.md), [learner-only-return](learner-only-return.md), [joint-consensus](joint-consensus.md), [election-model](election-model.md), [election-timer](election-timer.md), [raft-input](raft-input.md), [snapshot-transfer](snapshot-transfer.md), [replication-review](replication-review.md), [library-review](library-review.md) | `{election,campaign,vote,replica,leader,follower,snapshot,lost-state,marker}` |
 | Recovery from a lost majority | [generations](generations.md), [recover-verdict](recover-verdict.md), [recover-takeover](recover-takeover.md), [recovery-verification](recovery-verification.md), [settlement](settlement.md), [accepted-loss](accepted-loss.md) | `{recover,assembl,fence,stale-majority}` |
 | Membership and upgrades | [cluster-creation](cluster-creation.md), [single-node-cluster](single-node-cluster.md), [rolling-upgrades](rolling-upgrades.md), [upgrade-check](upgrade-check.md), [cluster-version-5](cluster-version-5.md), [unreleased-features](unreleased-features.md) | `{init,join,cluster,node,drain,move,upgrade,metadata,advertise}` |
 | Storage | [storage-engine](storage-engine.md), [write-ahead-log](write-ahead-log.md), [storage-performance](storage-performance.md), [bulk-load](bulk-load.md), [cold-reads](cold-reads.md), [cold-scans](cold-scans.md), [checkpoint-lookups](checkpoint-lookups.md), [mass-deletion](mass-deletion.md), [queue-backlog](queue-backlog.md) | `{checkpoint,-log,deferred,level-zero,space,scan}` |

@@ -14,6 +14,6 @@ Those fences proved the copy old, but `recover` took another shard of the node f
 **Not covered,** by reasoning:
 
 - The fence of an election has the index 0, so it proves nothing about the unfinished rebuild of an added member.
-- A leader that replaces a stale replica deletes the evidence with its log. That was the lead's first reading, and did not depend on the exemption.
+- A leader that replaces a stale replica deletes the evidence with its log. That was the lead's first reading, and did not depend on the exemption. [Reported commits](reported-commits.md) cover it while the metadata group has a leader.
 
 **Test.** `TestCopyOfAnUnfinishedRebuildRefutesTheConfirmationOfItsNode` failed before.

@@ -49,3 +49,5 @@ That is a choice between two promises, and no impossibility.
 **Two copies on three nodes: proven. One copy and one empty disk: a trade-off** against resuming after a power loss with one empty disk.
 **In a larger cluster, a narrower fix is left,** because the proof assumes that no other process or disk has seen the writes, and each node reports its commit indexes to the metadata leader.
 That leader could keep each group's highest reported entry, and tell a starting replica whose log ends before it that it is stale; this would miss the writes since the last report, and cannot be a condition of an election without making shards depend on the metadata group.
+
+That fix [is now built](reported-commits.md). The bug stays open on three nodes, and for the cases that the entry lists.

@@ -24,6 +24,7 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	for _, group := range r.planWithConfirmation(generation, nil).Groups {
 		r.rolledBackNodeIDs = append(r.rolledBackNodeIDs, group.RolledBackNodeIDs...)
 	}
+	r.rolledBackNodeIDs = append(r.rolledBackNodeIDs, r.listNodesBehindReportedCommits(generation)...)
 	plan := r.planWithConfirmation(generation, r.confirmedNodeIDs)
 	if clusterversion.GetActive(plan.ClusterMap) >= clusterversion.Version5 {
 		plan.ClusterMap.PendingRecovery.ConfirmedShards = r.listConfirmedShards(plan)
@@ -33,6 +34,18 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
 	}
 	return plan, cmp.Or(r.checkDiskSpace(plan), r.checkReleases())
+}
+
+// listNodesBehindReportedCommits returns the confirmed nodes without which a shard is lossy, and with which it lacks a committed entry.
+// One of them is an old copy. As after a proof by the audit, it is unknown which.
+func (r *Run) listNodesBehindReportedCommits(generation uint64) (nodeIDs []uint32) {
+	unconfirmed, confirmed := r.planWithConfirmation(generation, nil), r.planWithConfirmation(generation, r.confirmedNodeIDs)
+	for _, shard := range subtractShards(unconfirmed.ClusterMap.PendingRecovery.LossyShards, confirmed.ClusterMap.PendingRecovery.LossyShards) {
+		if confirmed.Groups[shard].lacksReportedCommit() {
+			nodeIDs = append(nodeIDs, listAddedNodeIDs(unconfirmed.Groups[shard], confirmed.Groups[shard])...)
+		}
+	}
+	return nodeIDs
 }
 
 // listConfirmedShards returns PendingRecovery.ConfirmedShards for plan. An inherited shard stays listed if plan makes it lossy,

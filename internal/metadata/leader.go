@@ -28,6 +28,7 @@ type leader struct {
 	mapWaiters   []mapWaiter
 	restore      restoreUpdates
 	finalization finalization
+	commits      shardCommits
 	// unconfirmedPins wait for a confirmation of the leadership, in order of arrival.
 	unconfirmedPins []rpc.Call
 	uncommittedPins []rpc.Call   // They wait for the entry that replicates them.
@@ -49,6 +50,7 @@ func (l *leader) start() {
 	l.resetFinalization()
 	l.loadLosses()
 	l.inheritDowntimes()
+	l.loadShardCommits()
 	l.config.Signer.GetOrCreateKey()
 	l.oracle = oracle.Start(l.config.Loop, l, l.config.Signer, max(l.state.OracleLimit, l.latestMap.OracleFloor))
 	l.publishRestoreState()
@@ -80,6 +82,7 @@ func (l *leader) tick() {
 	l.proposeRetention()
 	l.advanceOracleFloor()
 	l.editProposal().Downtimes = l.listDowntimes()
+	l.proposeShardCommits()
 	l.probeUnresponsiveNodes()
 	l.advanceClusterVersion()
 	l.cancelBlockedFinalization()

@@ -87,6 +87,9 @@ func (g *Group) Apply(data []byte, _ bool) {
 	if update.Losses != nil {
 		g.state.Losses = update.Losses
 	}
+	if update.Commits != nil {
+		g.state.Commits = update.Commits
+	}
 	if update.Downtimes != nil {
 		g.state.Downtimes = update.Downtimes
 	}

@@ -45,11 +45,13 @@ func (l *leader) handleReport(call rpc.Call, report *wire.NodeReport) {
 		for _, replica := range report.Replicas {
 			l.retention.setRecordFloor(replica.GetStatus().GetGroup(), replica.GetShard().GetRecordFloor())
 		}
+		l.recordShardCommits(report)
 		if node.Zone != report.Zone {
 			l.editMap(func(next *wire.ClusterMap) { next.Nodes[node.Id-1].Zone = report.Zone })
 		}
 	}
 	response := &wire.ReportResponse{Watermarks: l.state.Retention.GetWatermarks(), ProofKey: l.config.Signer.GetOrCreateKey()}
+	response.MissingCommits = l.listMissingCommits(report)
 	if l.state.ClusterMap.GetVersion() > report.MapVersion {
 		response.ClusterMap = l.state.ClusterMap
 	}

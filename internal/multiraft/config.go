@@ -33,6 +33,9 @@ type Config struct {
 	SecondMarker recovery.Marker
 	// CommitMarker has a slot for each group, or is nil. It reveals a stale replicated disk where Marker has been lost.
 	CommitMarker recovery.CommitMarker
+	// ReportedCommitsTimeout is the longest time after the start for which untrusted shard replicas hold their pre-votes until
+	// Host.SetReportedCommits. With 0, they hold none.
+	ReportedCommitsTimeout time.Duration
 	// IsCampaignDeferred reports whether the replica of a group must not start an election yet. It is called on all loops, and may be nil.
 	IsCampaignDeferred func(keyspace.GroupID) bool
 	// Continuity reports the interruptions of the process. If it is nil, there are none.

@@ -19,6 +19,8 @@ func (r *replica) describeLog() *wire.ReplicaLog {
 	log.HasLostState = r.hasLostState() || log.HasUnfinishedRebuild
 	replicated := r.recovery.GetReplicatedPosition()
 	log.Replicated = &wire.LogPosition{Term: replicated.Term, Index: replicated.Index}
+	reported := r.getReportedCommit()
+	log.ReportedCommit = &wire.LogPosition{Term: reported.Term, Index: reported.Index}
 	for index := s.baseIndex; index <= s.lastIndex(); index++ {
 		if s.termAt(index) != s.termAt(index-1) {
 			log.TermStarts = append(log.TermStarts, locate(index))

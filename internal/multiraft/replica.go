@@ -54,6 +54,8 @@ type replica struct {
 	unsyncedVote *wire.RaftMessage
 	// electionRejoinRunID is the run ID in the last rejoin request for which the replica has stepped down, or 0.
 	electionRejoinRunID uint64
+	// heldPreVotes has at most one message of each sender. See withholdsPreVote.
+	heldPreVotes []*wire.RaftMessage
 	// isMarkingCommit means that tickCommitMarker waits for a sync.
 	isMarkingCommit bool
 
@@ -153,6 +155,9 @@ func (r *replica) receive(message *wire.RaftMessage) {
 	if r.isInstallingSnapshot() && (message.Type != wire.RaftMessageType_RAFT_HEARTBEAT || message.Term != r.store.term) {
 		return // The log and the hard state must not change.
 	}
+	if message.Type == wire.RaftMessageType_RAFT_PRE_VOTE && r.withholdsPreVote(message, recovery.Position{Term: message.LogTerm, Index: message.Index}) {
+		return
+	}
 	switch message.Type {
 	case wire.RaftMessageType_RAFT_PRE_VOTE, wire.RaftMessageType_RAFT_VOTE:
 		r.receiveVoteRequest(message)
@@ -243,10 +248,10 @@ func (r *replica) send(message *wire.RaftMessage) {
 	message.HasApplyBacklog = r.wouldLeadSlowly()
 	message.IsShortOfMemory = r.shouldReportMemoryShortage()
 	message.RepairIndex, message.IsShuttingDown = r.getRepairIndex(), r.worker.isShuttingDown
-	if message.To == r.id {
-		r.receiveVote(message)
-	} else {
+	if message.To != r.id {
 		r.worker.send(message)
+	} else if message.Type != wire.RaftMessageType_RAFT_PRE_VOTE_RESPONSE || !r.withholdsPreVote(message, r.store.getLast()) {
+		r.receiveVote(message)
 	}
 }
 

@@ -18,7 +18,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		Recovering: !r.recovery.IsTrusted(), Serving: r.isServing(),
 		VoterNodeIds: keyspace.ListNodeIDs(voters), LearnerNodeIds: keyspace.ListNodeIDs(learners), DemotedNodeIds: keyspace.ListNodeIDs(listFullyDemoted(r.applied)),
 		WaitReason: r.explainWait(), RefusedCalls: r.refusedCallCount, Damage: r.describeDamage(),
-		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging, HasUnfinishedRebuild: r.hasUnfinishedRebuild(),
+		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging, HasUnfinishedRebuild: r.hasUnfinishedRebuild(), CommitTerm: r.store.getCommitted().Term,
 	}
 	if r.leaderID == 0 {
 		replicated := r.recovery.GetReplicatedPosition()
@@ -46,6 +46,10 @@ func (r *replica) explainWait() string {
 	switch {
 	case r.incoming != nil:
 		return "receiving a snapshot"
+	case r.leaderID == 0 && r.awaitsReportedCommit():
+		return "no leader: asking the metadata leader for the last commit of the shard"
+	case r.leaderID == 0 && r.role == raft.StatePreCandidate && r.refusesLog(r.store.getLast()):
+		return fmt.Sprintf("no leader: the log lacks the committed entry at index %d; start a node that has it, or run `primakv recover`", r.getReportedCommit().Index)
 	case r.leaderID == 0 && r.role == raft.StatePreCandidate:
 		return "no leader: " + r.recovery.ExplainPreVote()
 	case r.leaderID == 0 && r.store.isEmpty():

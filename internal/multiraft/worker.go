@@ -33,6 +33,9 @@ type worker struct {
 	tombstones      map[keyspace.GroupID]incarnation // The highest tombstone of each group.
 	runID           uint64                           // Random. It stands for that of a replica that the node does not have.
 
+	reportedCommits           map[keyspace.GroupID]recovery.Position // See reported_commit.go.
+	isAwaitingReportedCommits bool
+
 	nextTickAt      time.Duration
 	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.
 	checkpointCount int              // The checkpoints in progress.
@@ -57,6 +60,7 @@ func newWorker(host *Host, index int, loop eventloop.Loop, topology *topology) *
 		replicasByGroup: map[keyspace.GroupID]*replica{},
 		writer:          logWriter{log: host.config.Log, loop: loop, logger: host.config.Logger, meter: host.health.AddLoop(loop)},
 		tombstones:      loadTombstones(host.config.Engine),
+		reportedCommits: map[keyspace.GroupID]recovery.Position{},
 		hasLostRecords:  host.config.Log.HasLostRecords(),
 	}
 	w.queue = loadcontrol.NewQueue(loop, w, host.queueBudget)
@@ -69,6 +73,7 @@ func (w *worker) owns(group keyspace.GroupID) bool { return w.host.workerOf(grou
 func (w *worker) start(stores []*store) {
 	w.runID, w.observed = w.loop.Rand().Uint64(), w.config.Continuity.Observe()
 	w.setTopology(w.topology)
+	w.awaitReportedCommits()
 	for _, s := range stores {
 		if w.owns(s.group) {
 			w.startReplica(s).campaignAtStartup()

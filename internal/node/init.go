@@ -142,11 +142,15 @@ func (n *Node) initialize(nodeID uint32, clusterMap *wire.ClusterMap) {
 		n.config.OnFailure(err)
 		return
 	}
+	commitsTimeout := reportedCommitsTimeout
+	if n.identity.record.Phase == wire.InitPhase_PHASE_BOOTSTRAPPING {
+		commitsTimeout = 0 // The first replicas have acknowledged nothing.
+	}
 	n.saveIdentity(wire.InitPhase_PHASE_INITIALIZED, nodeID, clusterMap, func() {
 		record := n.identity.record
 		n.publishClusterMap(clusterMap)
 		var err error
-		n.loop.Go(func() { err = n.openHost(record) }, func() {
+		n.loop.Go(func() { err = n.openHost(record, commitsTimeout) }, func() {
 			if err != nil {
 				n.config.OnFailure(err)
 				return

@@ -112,7 +112,7 @@ func Start(config Config) (*Node, error) {
 	if record.Phase == wire.InitPhase_PHASE_INITIALIZED {
 		n.pendingGenerationChecks.Store(1)
 		n.publishClusterMap(record.ClusterMap)
-		if err := n.openHost(record); err != nil {
+		if err := n.openHost(record, reportedCommitsTimeout); err != nil {
 			return nil, err
 		}
 	}
@@ -165,8 +165,12 @@ func (n *Node) resume() {
 	}
 }
 
-// openHost recovers the stored replicas. It may block.
-func (n *Node) openHost(record *wire.NodeIdentity) error {
+// reportedCommitsTimeout covers several elections of the metadata group, without which no transaction can begin. Without a limit, the
+// loss of that group would leave all restarted shard replicas untrusted, and a recovery could prove none of them intact.
+const reportedCommitsTimeout = 10 * time.Second
+
+// openHost recovers the stored replicas. It may block. commitsTimeout is multiraft.Config.ReportedCommitsTimeout.
+func (n *Node) openHost(record *wire.NodeIdentity, commitsTimeout time.Duration) error {
 	if n.config.RecordClusterID != nil {
 		n.config.RecordClusterID(record.ClusterMap.ClusterId)
 	}
@@ -191,6 +195,7 @@ func (n *Node) openHost(record *wire.NodeIdentity) error {
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
 		IsCampaignDeferred: n.isCampaignDeferred, SecondMarker: secondMarker, CommitMarker: commitMarker, LockMemoryLimit: n.config.ShardMemoryLimit,
+		ReportedCommitsTimeout: commitsTimeout,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,

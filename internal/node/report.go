@@ -156,6 +156,7 @@ func (n *Node) handleReportResponse(response *wire.ReportResponse) {
 		}
 		n.identity.isIDUnconfirmed = false
 		n.signer.SetKey(response.ProofKey)
+		n.host.Load().SetReportedCommits(response.MissingCommits)
 		n.visitShards(func(s *hostedShard) {
 			s.SetWatermarks(response.Watermarks)
 			s.SetClusterVersion(clusterversion.GetActive(n.ClusterMap()))

@@ -2704,9 +2704,11 @@ type ReportResponse struct {
 	// The report is ignored, because the node's address leads to another process with its ID.
 	IsDuplicate bool `protobuf:"varint,20,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	// The secret with which nodes create and check timestamp and decision proofs.
-	ProofKey      []byte `protobuf:"bytes,21,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProofKey []byte `protobuf:"bytes,21,opt,name=proof_key,json=proofKey,proto3" json:"proof_key,omitempty"`
+	// The shards of the node that have committed an entry beyond its reported log.
+	MissingCommits []*ShardCommit `protobuf:"bytes,22,rep,name=missing_commits,json=missingCommits,proto3" json:"missing_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -2767,6 +2769,119 @@ func (x *ReportResponse) GetProofKey() []byte {
 	return nil
 }
 
+func (x *ReportResponse) GetMissingCommits() []*ShardCommit {
+	if x != nil {
+		return x.MissingCommits
+	}
+	return nil
+}
+
+// ShardCommit is an entry that a leader of the shard has reported as committed.
+type ShardCommit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommit) Reset() {
+	*x = ShardCommit{}
+	mi := &file_wire_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommit) ProtoMessage() {}
+
+func (x *ShardCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommit.ProtoReflect.Descriptor instead.
+func (*ShardCommit) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ShardCommit) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardCommit) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ShardCommit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type ShardCommits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ascending order of shard.
+	Shards        []*ShardCommit `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommits) Reset() {
+	*x = ShardCommits{}
+	mi := &file_wire_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommits) ProtoMessage() {}
+
+func (x *ShardCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommits.ProtoReflect.Descriptor instead.
+func (*ShardCommits) Descriptor() ([]byte, []int) {
+	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ShardCommits) GetShards() []*ShardCommit {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // RegisterNodeRequest adds a node, unless a node that is not REMOVED has the address.
 type RegisterNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2779,7 +2894,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2906,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[30]
+	mi := &file_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2919,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RegisterNodeRequest) GetAddress() string {
@@ -2839,7 +2954,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2966,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[31]
+	mi := &file_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2979,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetNodeStateRequest) GetNodeId() uint32 {
@@ -2900,7 +3015,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3027,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[32]
+	mi := &file_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3040,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoveryRequest) GetStep() isRecoveryRequest_Step {
@@ -3062,7 +3177,7 @@ type NodeInspection struct {
 
 func (x *NodeInspection) Reset() {
 	*x = NodeInspection{}
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3189,7 @@ func (x *NodeInspection) String() string {
 func (*NodeInspection) ProtoMessage() {}
 
 func (x *NodeInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[33]
+	mi := &file_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3202,7 @@ func (x *NodeInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInspection.ProtoReflect.Descriptor instead.
 func (*NodeInspection) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeInspection) GetReport() *NodeReport {
@@ -3132,7 +3247,7 @@ type StartGenerationRequest struct {
 
 func (x *StartGenerationRequest) Reset() {
 	*x = StartGenerationRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3259,7 @@ func (x *StartGenerationRequest) String() string {
 func (*StartGenerationRequest) ProtoMessage() {}
 
 func (x *StartGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[34]
+	mi := &file_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3272,7 @@ func (x *StartGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartGenerationRequest.ProtoReflect.Descriptor instead.
 func (*StartGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StartGenerationRequest) GetPromise() *GenerationPromise {
@@ -3199,7 +3314,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3326,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[35]
+	mi := &file_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3339,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetChecksumRequest) GetGroup() uint32 {
@@ -3252,7 +3367,7 @@ type ChecksumPage struct {
 
 func (x *ChecksumPage) Reset() {
 	*x = ChecksumPage{}
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3379,7 @@ func (x *ChecksumPage) String() string {
 func (*ChecksumPage) ProtoMessage() {}
 
 func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[36]
+	mi := &file_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3392,7 @@ func (x *ChecksumPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumPage.ProtoReflect.Descriptor instead.
 func (*ChecksumPage) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChecksumPage) GetSum() uint64 {
@@ -3302,7 +3417,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3429,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[37]
+	mi := &file_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3442,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 type ClusterStatus struct {
@@ -3359,7 +3474,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3486,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[38]
+	mi := &file_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3499,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -3511,7 +3626,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3638,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[39]
+	mi := &file_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3651,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -3639,7 +3754,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3766,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[40]
+	mi := &file_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3779,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -3742,7 +3857,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3869,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[41]
+	mi := &file_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3882,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Problem) GetDescription() string {
@@ -3798,13 +3913,15 @@ type MetadataState struct {
 	// The latest generation in which restore has been compared with the shards.
 	RestoreCheckedGeneration uint64       `protobuf:"varint,40,opt,name=restore_checked_generation,json=restoreCheckedGeneration,proto3" json:"restore_checked_generation,omitempty"`
 	Losses                   *LossReports `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// It is unset before cluster version 5.
+	Commits       *ShardCommits `protobuf:"bytes,60,opt,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetadataState) Reset() {
 	*x = MetadataState{}
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3933,7 @@ func (x *MetadataState) String() string {
 func (*MetadataState) ProtoMessage() {}
 
 func (x *MetadataState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[42]
+	mi := &file_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3946,7 @@ func (x *MetadataState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataState.ProtoReflect.Descriptor instead.
 func (*MetadataState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MetadataState) GetFormatVersion() uint32 {
@@ -3888,6 +4005,13 @@ func (x *MetadataState) GetLosses() *LossReports {
 	return nil
 }
 
+func (x *MetadataState) GetCommits() *ShardCommits {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
 // NodeDowntimes is what the next leader needs to replace a dead node on time.
 type NodeDowntimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3899,7 +4023,7 @@ type NodeDowntimes struct {
 
 func (x *NodeDowntimes) Reset() {
 	*x = NodeDowntimes{}
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4035,7 @@ func (x *NodeDowntimes) String() string {
 func (*NodeDowntimes) ProtoMessage() {}
 
 func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[43]
+	mi := &file_wire_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4048,7 @@ func (x *NodeDowntimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntimes.ProtoReflect.Descriptor instead.
 func (*NodeDowntimes) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{43}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeDowntimes) GetNodes() []*NodeDowntime {
@@ -3945,7 +4069,7 @@ type NodeDowntime struct {
 
 func (x *NodeDowntime) Reset() {
 	*x = NodeDowntime{}
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4081,7 @@ func (x *NodeDowntime) String() string {
 func (*NodeDowntime) ProtoMessage() {}
 
 func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[44]
+	mi := &file_wire_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4094,7 @@ func (x *NodeDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDowntime.ProtoReflect.Descriptor instead.
 func (*NodeDowntime) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{44}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeDowntime) GetNodeId() uint32 {
@@ -4007,7 +4131,7 @@ type RetentionState struct {
 
 func (x *RetentionState) Reset() {
 	*x = RetentionState{}
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4143,7 @@ func (x *RetentionState) String() string {
 func (*RetentionState) ProtoMessage() {}
 
 func (x *RetentionState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[45]
+	mi := &file_wire_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4156,7 @@ func (x *RetentionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionState.ProtoReflect.Descriptor instead.
 func (*RetentionState) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{45}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RetentionState) GetWatermarks() *Watermarks {
@@ -4087,7 +4211,7 @@ type TimestampSample struct {
 
 func (x *TimestampSample) Reset() {
 	*x = TimestampSample{}
-	mi := &file_wire_cluster_proto_msgTypes[46]
+	mi := &file_wire_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4223,7 @@ func (x *TimestampSample) String() string {
 func (*TimestampSample) ProtoMessage() {}
 
 func (x *TimestampSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cluster_proto_msgTypes[46]
+	mi := &file_wire_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4236,7 @@ func (x *TimestampSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampSample.ProtoReflect.Descriptor instead.
 func (*TimestampSample) Descriptor() ([]byte, []int) {
-	return file_wire_cluster_proto_rawDescGZIP(), []int{46}
+	return file_wire_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TimestampSample) GetClockNs() int64 {
@@ -4348,7 +4472,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x05 \x01(\rR\vwaiterCount\"O\n" +
 	"\fContendedKey\x12)\n" +
 	"\x03key\x18\x01 \x01(\v2\x17.primakv.wire.KeyPrefixR\x03key\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc5\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x89\x02\n" +
 	"\x0eReportResponse\x128\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2\x18.primakv.wire.WatermarksR\n" +
@@ -4356,7 +4480,14 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12!\n" +
 	"\fis_duplicate\x18\x14 \x01(\bR\visDuplicate\x12\x1b\n" +
-	"\tproof_key\x18\x15 \x01(\fR\bproofKey\"x\n" +
+	"\tproof_key\x18\x15 \x01(\fR\bproofKey\x12B\n" +
+	"\x0fmissing_commits\x18\x16 \x03(\v2\x19.primakv.wire.ShardCommitR\x0emissingCommits\"M\n" +
+	"\vShardCommit\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"A\n" +
+	"\fShardCommits\x121\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.primakv.wire.ShardCommitR\x06shards\"x\n" +
 	"\x13RegisterNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x123\n" +
@@ -4439,7 +4570,7 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\"C\n" +
 	"\aProblem\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
-	"\x06action\x18\x02 \x01(\tR\x06action\"\xb8\x03\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\"\xee\x03\n" +
 	"\rMetadataState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
@@ -4449,7 +4580,8 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\arestore\x18\b \x01(\v2\x1a.primakv.wire.RestoreStateR\arestore\x129\n" +
 	"\tdowntimes\x18\x14 \x01(\v2\x1b.primakv.wire.NodeDowntimesR\tdowntimes\x12<\n" +
 	"\x1arestore_checked_generation\x18( \x01(\x04R\x18restoreCheckedGeneration\x121\n" +
-	"\x06losses\x182 \x01(\v2\x19.primakv.wire.LossReportsR\x06lossesJ\x04\b\x1e\x10\x1f\"A\n" +
+	"\x06losses\x182 \x01(\v2\x19.primakv.wire.LossReportsR\x06losses\x124\n" +
+	"\acommits\x18< \x01(\v2\x1a.primakv.wire.ShardCommitsR\acommitsJ\x04\b\x1e\x10\x1f\"A\n" +
 	"\rNodeDowntimes\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.primakv.wire.NodeDowntimeR\x05nodes\"H\n" +
 	"\fNodeDowntime\x12\x17\n" +
@@ -4497,7 +4629,7 @@ func file_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_wire_cluster_proto_goTypes = []any{
 	(RestorePhase)(0),                // 0: primakv.wire.RestorePhase
 	(NodeState)(0),                   // 1: primakv.wire.NodeState
@@ -4532,80 +4664,82 @@ var file_wire_cluster_proto_goTypes = []any{
 	(*OldLock)(nil),                  // 30: primakv.wire.OldLock
 	(*ContendedKey)(nil),             // 31: primakv.wire.ContendedKey
 	(*ReportResponse)(nil),           // 32: primakv.wire.ReportResponse
-	(*RegisterNodeRequest)(nil),      // 33: primakv.wire.RegisterNodeRequest
-	(*SetNodeStateRequest)(nil),      // 34: primakv.wire.SetNodeStateRequest
-	(*RecoveryRequest)(nil),          // 35: primakv.wire.RecoveryRequest
-	(*NodeInspection)(nil),           // 36: primakv.wire.NodeInspection
-	(*StartGenerationRequest)(nil),   // 37: primakv.wire.StartGenerationRequest
-	(*GetChecksumRequest)(nil),       // 38: primakv.wire.GetChecksumRequest
-	(*ChecksumPage)(nil),             // 39: primakv.wire.ChecksumPage
-	(*GetClusterStatusRequest)(nil),  // 40: primakv.wire.GetClusterStatusRequest
-	(*ClusterStatus)(nil),            // 41: primakv.wire.ClusterStatus
-	(*NodeStatus)(nil),               // 42: primakv.wire.NodeStatus
-	(*GroupStatus)(nil),              // 43: primakv.wire.GroupStatus
-	(*Problem)(nil),                  // 44: primakv.wire.Problem
-	(*MetadataState)(nil),            // 45: primakv.wire.MetadataState
-	(*NodeDowntimes)(nil),            // 46: primakv.wire.NodeDowntimes
-	(*NodeDowntime)(nil),             // 47: primakv.wire.NodeDowntime
-	(*RetentionState)(nil),           // 48: primakv.wire.RetentionState
-	(*TimestampSample)(nil),          // 49: primakv.wire.TimestampSample
-	(*PendingRecovery)(nil),          // 50: primakv.wire.PendingRecovery
-	(*LossReport)(nil),               // 51: primakv.wire.LossReport
-	(*RecoveryUpdate)(nil),           // 52: primakv.wire.RecoveryUpdate
-	(*FinalizeUpgradeRequest)(nil),   // 53: primakv.wire.FinalizeUpgradeRequest
-	(*VerifyShardsResponse)(nil),     // 54: primakv.wire.VerifyShardsResponse
-	(*NodeVersion)(nil),              // 55: primakv.wire.NodeVersion
-	(*GenerationPromise)(nil),        // 56: primakv.wire.GenerationPromise
-	(*FreezeRequest)(nil),            // 57: primakv.wire.FreezeRequest
-	(*DiskSpace)(nil),                // 58: primakv.wire.DiskSpace
-	(*NodeHealth)(nil),               // 59: primakv.wire.NodeHealth
-	(*ReplicaStatus)(nil),            // 60: primakv.wire.ReplicaStatus
-	(*VerifyShardsRequest)(nil),      // 61: primakv.wire.VerifyShardsRequest
-	(*ReplicaLog)(nil),               // 62: primakv.wire.ReplicaLog
-	(*GroupRestart)(nil),             // 63: primakv.wire.GroupRestart
-	(*UpgradeStatus)(nil),            // 64: primakv.wire.UpgradeStatus
-	(*LossReports)(nil),              // 65: primakv.wire.LossReports
+	(*ShardCommit)(nil),              // 33: primakv.wire.ShardCommit
+	(*ShardCommits)(nil),             // 34: primakv.wire.ShardCommits
+	(*RegisterNodeRequest)(nil),      // 35: primakv.wire.RegisterNodeRequest
+	(*SetNodeStateRequest)(nil),      // 36: primakv.wire.SetNodeStateRequest
+	(*RecoveryRequest)(nil),          // 37: primakv.wire.RecoveryRequest
+	(*NodeInspection)(nil),           // 38: primakv.wire.NodeInspection
+	(*StartGenerationRequest)(nil),   // 39: primakv.wire.StartGenerationRequest
+	(*GetChecksumRequest)(nil),       // 40: primakv.wire.GetChecksumRequest
+	(*ChecksumPage)(nil),             // 41: primakv.wire.ChecksumPage
+	(*GetClusterStatusRequest)(nil),  // 42: primakv.wire.GetClusterStatusRequest
+	(*ClusterStatus)(nil),            // 43: primakv.wire.ClusterStatus
+	(*NodeStatus)(nil),               // 44: primakv.wire.NodeStatus
+	(*GroupStatus)(nil),              // 45: primakv.wire.GroupStatus
+	(*Problem)(nil),                  // 46: primakv.wire.Problem
+	(*MetadataState)(nil),            // 47: primakv.wire.MetadataState
+	(*NodeDowntimes)(nil),            // 48: primakv.wire.NodeDowntimes
+	(*NodeDowntime)(nil),             // 49: primakv.wire.NodeDowntime
+	(*RetentionState)(nil),           // 50: primakv.wire.RetentionState
+	(*TimestampSample)(nil),          // 51: primakv.wire.TimestampSample
+	(*PendingRecovery)(nil),          // 52: primakv.wire.PendingRecovery
+	(*LossReport)(nil),               // 53: primakv.wire.LossReport
+	(*RecoveryUpdate)(nil),           // 54: primakv.wire.RecoveryUpdate
+	(*FinalizeUpgradeRequest)(nil),   // 55: primakv.wire.FinalizeUpgradeRequest
+	(*VerifyShardsResponse)(nil),     // 56: primakv.wire.VerifyShardsResponse
+	(*NodeVersion)(nil),              // 57: primakv.wire.NodeVersion
+	(*GenerationPromise)(nil),        // 58: primakv.wire.GenerationPromise
+	(*FreezeRequest)(nil),            // 59: primakv.wire.FreezeRequest
+	(*DiskSpace)(nil),                // 60: primakv.wire.DiskSpace
+	(*NodeHealth)(nil),               // 61: primakv.wire.NodeHealth
+	(*ReplicaStatus)(nil),            // 62: primakv.wire.ReplicaStatus
+	(*VerifyShardsRequest)(nil),      // 63: primakv.wire.VerifyShardsRequest
+	(*ReplicaLog)(nil),               // 64: primakv.wire.ReplicaLog
+	(*GroupRestart)(nil),             // 65: primakv.wire.GroupRestart
+	(*UpgradeStatus)(nil),            // 66: primakv.wire.UpgradeStatus
+	(*LossReports)(nil),              // 67: primakv.wire.LossReports
 }
 var file_wire_cluster_proto_depIdxs = []int32{
 	0,  // 0: primakv.wire.RestoreState.phase:type_name -> primakv.wire.RestorePhase
 	14, // 1: primakv.wire.ClusterMap.nodes:type_name -> primakv.wire.Node
 	15, // 2: primakv.wire.ClusterMap.groups:type_name -> primakv.wire.Placement
-	50, // 3: primakv.wire.ClusterMap.pending_recovery:type_name -> primakv.wire.PendingRecovery
-	51, // 4: primakv.wire.ClusterMap.losses:type_name -> primakv.wire.LossReport
+	52, // 3: primakv.wire.ClusterMap.pending_recovery:type_name -> primakv.wire.PendingRecovery
+	53, // 4: primakv.wire.ClusterMap.losses:type_name -> primakv.wire.LossReport
 	1,  // 5: primakv.wire.Node.state:type_name -> primakv.wire.NodeState
 	18, // 6: primakv.wire.AdminRequest.probe:type_name -> primakv.wire.ProbeRequest
 	20, // 7: primakv.wire.AdminRequest.prepare_cluster:type_name -> primakv.wire.PrepareClusterRequest
 	21, // 8: primakv.wire.AdminRequest.activate_cluster:type_name -> primakv.wire.ActivateClusterRequest
 	24, // 9: primakv.wire.AdminRequest.get_node_report:type_name -> primakv.wire.GetNodeReportRequest
-	35, // 10: primakv.wire.AdminRequest.recovery:type_name -> primakv.wire.RecoveryRequest
-	38, // 11: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
+	37, // 10: primakv.wire.AdminRequest.recovery:type_name -> primakv.wire.RecoveryRequest
+	40, // 11: primakv.wire.AdminRequest.get_checksum:type_name -> primakv.wire.GetChecksumRequest
 	22, // 12: primakv.wire.AdminRequest.cancel_preparation:type_name -> primakv.wire.CancelPreparationRequest
 	25, // 13: primakv.wire.AdminRequest.report:type_name -> primakv.wire.NodeReport
-	33, // 14: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
-	34, // 15: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
-	40, // 16: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
-	52, // 17: primakv.wire.AdminRequest.update_recovery:type_name -> primakv.wire.RecoveryUpdate
-	53, // 18: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
+	35, // 14: primakv.wire.AdminRequest.register_node:type_name -> primakv.wire.RegisterNodeRequest
+	36, // 15: primakv.wire.AdminRequest.set_node_state:type_name -> primakv.wire.SetNodeStateRequest
+	42, // 16: primakv.wire.AdminRequest.get_cluster_status:type_name -> primakv.wire.GetClusterStatusRequest
+	54, // 17: primakv.wire.AdminRequest.update_recovery:type_name -> primakv.wire.RecoveryUpdate
+	55, // 18: primakv.wire.AdminRequest.finalize_upgrade:type_name -> primakv.wire.FinalizeUpgradeRequest
 	19, // 19: primakv.wire.AdminResponse.probe:type_name -> primakv.wire.ProbeResponse
 	25, // 20: primakv.wire.AdminResponse.node_report:type_name -> primakv.wire.NodeReport
-	36, // 21: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
-	54, // 22: primakv.wire.AdminResponse.verification:type_name -> primakv.wire.VerifyShardsResponse
-	39, // 23: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
+	38, // 21: primakv.wire.AdminResponse.inspection:type_name -> primakv.wire.NodeInspection
+	56, // 22: primakv.wire.AdminResponse.verification:type_name -> primakv.wire.VerifyShardsResponse
+	41, // 23: primakv.wire.AdminResponse.checksum:type_name -> primakv.wire.ChecksumPage
 	32, // 24: primakv.wire.AdminResponse.report:type_name -> primakv.wire.ReportResponse
 	13, // 25: primakv.wire.AdminResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	41, // 26: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
+	43, // 26: primakv.wire.AdminResponse.cluster_status:type_name -> primakv.wire.ClusterStatus
 	2,  // 27: primakv.wire.ProbeResponse.phase:type_name -> primakv.wire.InitPhase
-	55, // 28: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
+	57, // 28: primakv.wire.ProbeResponse.version:type_name -> primakv.wire.NodeVersion
 	13, // 29: primakv.wire.PrepareClusterRequest.cluster_map:type_name -> primakv.wire.ClusterMap
 	2,  // 30: primakv.wire.NodeIdentity.phase:type_name -> primakv.wire.InitPhase
 	13, // 31: primakv.wire.NodeIdentity.cluster_map:type_name -> primakv.wire.ClusterMap
-	56, // 32: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
-	57, // 33: primakv.wire.NodeIdentity.watched_runs:type_name -> primakv.wire.FreezeRequest
+	58, // 32: primakv.wire.NodeIdentity.promises:type_name -> primakv.wire.GenerationPromise
+	59, // 33: primakv.wire.NodeIdentity.watched_runs:type_name -> primakv.wire.FreezeRequest
 	26, // 34: primakv.wire.NodeReport.replicas:type_name -> primakv.wire.ReplicaReport
-	58, // 35: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
-	59, // 36: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
-	55, // 37: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
-	60, // 38: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
+	60, // 35: primakv.wire.NodeReport.disk:type_name -> primakv.wire.DiskSpace
+	61, // 36: primakv.wire.NodeReport.health:type_name -> primakv.wire.NodeHealth
+	57, // 37: primakv.wire.NodeReport.version:type_name -> primakv.wire.NodeVersion
+	62, // 38: primakv.wire.ReplicaReport.status:type_name -> primakv.wire.ReplicaStatus
 	27, // 39: primakv.wire.ReplicaReport.shard:type_name -> primakv.wire.ShardReport
 	28, // 40: primakv.wire.ShardReport.write_latency:type_name -> primakv.wire.LatencyHistogram
 	30, // 41: primakv.wire.ShardReport.oldest_locks:type_name -> primakv.wire.OldLock
@@ -4615,50 +4749,53 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	29, // 45: primakv.wire.ContendedKey.key:type_name -> primakv.wire.KeyPrefix
 	11, // 46: primakv.wire.ReportResponse.watermarks:type_name -> primakv.wire.Watermarks
 	13, // 47: primakv.wire.ReportResponse.cluster_map:type_name -> primakv.wire.ClusterMap
-	55, // 48: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
-	1,  // 49: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
-	57, // 50: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
-	56, // 51: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
-	37, // 52: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
-	56, // 53: primakv.wire.RecoveryRequest.renew:type_name -> primakv.wire.GenerationPromise
-	56, // 54: primakv.wire.RecoveryRequest.revoke:type_name -> primakv.wire.GenerationPromise
-	61, // 55: primakv.wire.RecoveryRequest.verify:type_name -> primakv.wire.VerifyShardsRequest
-	25, // 56: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
-	13, // 57: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
-	56, // 58: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
-	62, // 59: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	56, // 60: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	13, // 61: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	63, // 62: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	42, // 63: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	43, // 64: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	43, // 65: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	11, // 66: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	44, // 67: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	64, // 68: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	51, // 69: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 70: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	59, // 71: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	58, // 72: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
-	55, // 73: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	60, // 74: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	27, // 75: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	13, // 76: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	48, // 77: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 78: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	46, // 79: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	65, // 80: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	47, // 81: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	11, // 82: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	49, // 83: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	49, // 84: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	7,  // 85: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	49, // 86: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	33, // 48: primakv.wire.ReportResponse.missing_commits:type_name -> primakv.wire.ShardCommit
+	33, // 49: primakv.wire.ShardCommits.shards:type_name -> primakv.wire.ShardCommit
+	57, // 50: primakv.wire.RegisterNodeRequest.version:type_name -> primakv.wire.NodeVersion
+	1,  // 51: primakv.wire.SetNodeStateRequest.state:type_name -> primakv.wire.NodeState
+	59, // 52: primakv.wire.RecoveryRequest.freeze:type_name -> primakv.wire.FreezeRequest
+	58, // 53: primakv.wire.RecoveryRequest.withdraw:type_name -> primakv.wire.GenerationPromise
+	39, // 54: primakv.wire.RecoveryRequest.start:type_name -> primakv.wire.StartGenerationRequest
+	58, // 55: primakv.wire.RecoveryRequest.renew:type_name -> primakv.wire.GenerationPromise
+	58, // 56: primakv.wire.RecoveryRequest.revoke:type_name -> primakv.wire.GenerationPromise
+	63, // 57: primakv.wire.RecoveryRequest.verify:type_name -> primakv.wire.VerifyShardsRequest
+	25, // 58: primakv.wire.NodeInspection.report:type_name -> primakv.wire.NodeReport
+	13, // 59: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
+	58, // 60: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
+	64, // 61: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
+	58, // 62: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	13, // 63: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	65, // 64: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	44, // 65: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	45, // 66: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	45, // 67: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 68: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	46, // 69: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	66, // 70: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	53, // 71: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 72: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	61, // 73: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	60, // 74: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	57, // 75: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	62, // 76: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 77: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 78: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	50, // 79: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 80: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	48, // 81: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	67, // 82: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	34, // 83: primakv.wire.MetadataState.commits:type_name -> primakv.wire.ShardCommits
+	49, // 84: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 85: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	51, // 86: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	51, // 87: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	7,  // 88: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	51, // 89: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }
@@ -4697,7 +4834,7 @@ func file_wire_cluster_proto_init() {
 		(*AdminResponse_ClusterMap)(nil),
 		(*AdminResponse_ClusterStatus)(nil),
 	}
-	file_wire_cluster_proto_msgTypes[32].OneofWrappers = []any{
+	file_wire_cluster_proto_msgTypes[34].OneofWrappers = []any{
 		(*RecoveryRequest_Inspect)(nil),
 		(*RecoveryRequest_Freeze)(nil),
 		(*RecoveryRequest_Withdraw)(nil),
@@ -4712,7 +4849,7 @@ func file_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cluster_proto_rawDesc), len(file_wire_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

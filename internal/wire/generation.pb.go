@@ -230,8 +230,10 @@ type ReplicaLog struct {
 	SnapshotBytes int64 `protobuf:"varint,10,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// The replica has started empty and has not caught up, so it may never have acknowledged replicated. It implies has_lost_state.
 	HasUnfinishedRebuild bool `protobuf:"varint,20,opt,name=has_unfinished_rebuild,json=hasUnfinishedRebuild,proto3" json:"has_unfinished_rebuild,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// An entry that the group has committed in the node's generation according to the metadata leader, or zero.
+	ReportedCommit *LogPosition `protobuf:"bytes,21,opt,name=reported_commit,json=reportedCommit,proto3" json:"reported_commit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaLog) Reset() {
@@ -339,6 +341,13 @@ func (x *ReplicaLog) GetHasUnfinishedRebuild() bool {
 		return x.HasUnfinishedRebuild
 	}
 	return false
+}
+
+func (x *ReplicaLog) GetReportedCommit() *LogPosition {
+	if x != nil {
+		return x.ReportedCommit
+	}
+	return nil
 }
 
 type LogPosition struct {
@@ -1098,7 +1107,7 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\x06R\tprocessId\"\xf4\x03\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessId\"\xb8\x04\n" +
 	"\n" +
 	"ReplicaLog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
@@ -1117,7 +1126,8 @@ const file_wire_generation_proto_rawDesc = "" +
 	"replicated\x12%\n" +
 	"\x0esnapshot_bytes\x18\n" +
 	" \x01(\x03R\rsnapshotBytes\x124\n" +
-	"\x16has_unfinished_rebuild\x18\x14 \x01(\bR\x14hasUnfinishedRebuild\"7\n" +
+	"\x16has_unfinished_rebuild\x18\x14 \x01(\bR\x14hasUnfinishedRebuild\x12B\n" +
+	"\x0freported_commit\x18\x15 \x01(\v2\x19.primakv.wire.LogPositionR\x0ereportedCommit\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"+\n" +
@@ -1210,17 +1220,18 @@ var file_wire_generation_proto_depIdxs = []int32{
 	4,  // 4: primakv.wire.ReplicaLog.last:type_name -> primakv.wire.LogPosition
 	5,  // 5: primakv.wire.ReplicaLog.voter_sets:type_name -> primakv.wire.VoterSet
 	4,  // 6: primakv.wire.ReplicaLog.replicated:type_name -> primakv.wire.LogPosition
-	12, // 7: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
-	11, // 8: primakv.wire.RecoveryUpdate.add_lossy_shards:type_name -> primakv.wire.ShardList
-	11, // 9: primakv.wire.RecoveryUpdate.skip_shards:type_name -> primakv.wire.ShardList
-	13, // 10: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
-	15, // 11: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
-	12, // 12: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 7: primakv.wire.ReplicaLog.reported_commit:type_name -> primakv.wire.LogPosition
+	12, // 8: primakv.wire.RecoveryUpdate.add_loss:type_name -> primakv.wire.LossReport
+	11, // 9: primakv.wire.RecoveryUpdate.add_lossy_shards:type_name -> primakv.wire.ShardList
+	11, // 10: primakv.wire.RecoveryUpdate.skip_shards:type_name -> primakv.wire.ShardList
+	13, // 11: primakv.wire.LossReport.shards:type_name -> primakv.wire.ShardLoss
+	15, // 12: primakv.wire.LossReport.partial_txns:type_name -> primakv.wire.PartialTxn
+	12, // 13: primakv.wire.LossReports.reports:type_name -> primakv.wire.LossReport
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_wire_generation_proto_init() }

@@ -97,6 +97,7 @@ func (m *ReplicaLog) CloneVT() *ReplicaLog {
 	r.Replicated = m.Replicated.CloneVT()
 	r.SnapshotBytes = m.SnapshotBytes
 	r.HasUnfinishedRebuild = m.HasUnfinishedRebuild
+	r.ReportedCommit = m.ReportedCommit.CloneVT()
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*LogPosition, len(rhs))
 		for k, v := range rhs {
@@ -633,6 +634,18 @@ func (m *ReplicaLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportedCommit != nil {
+		size, err := m.ReportedCommit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.HasUnfinishedRebuild {
 		i--
@@ -1667,6 +1680,10 @@ func (m *ReplicaLog) SizeVT() (n int) {
 	if m.HasUnfinishedRebuild {
 		n += 3
 	}
+	if m.ReportedCommit != nil {
+		l = m.ReportedCommit.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2695,6 +2712,42 @@ func (m *ReplicaLog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnfinishedRebuild = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedCommit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReportedCommit == nil {
+				m.ReportedCommit = &LogPosition{}
+			}
+			if err := m.ReportedCommit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5365,6 +5418,42 @@ func (m *ReplicaLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUnfinishedRebuild = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedCommit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReportedCommit == nil {
+				m.ReportedCommit = &LogPosition{}
+			}
+			if err := m.ReportedCommit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1892,8 +1892,10 @@ type ReplicaStatus struct {
 	MemberReplicaIds []uint64 `protobuf:"varint,72,rep,packed,name=member_replica_ids,json=memberReplicaIds,proto3" json:"member_replica_ids,omitempty"`
 	// See ReplicaLog.
 	HasUnfinishedRebuild bool `protobuf:"varint,73,opt,name=has_unfinished_rebuild,json=hasUnfinishedRebuild,proto3" json:"has_unfinished_rebuild,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The term of the entry at commit_index.
+	CommitTerm    uint64 `protobuf:"varint,74,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2101,6 +2103,13 @@ func (x *ReplicaStatus) GetHasUnfinishedRebuild() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
@@ -2265,7 +2274,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x12\x1b\n" +
 	"\tis_author\x18\f \x01(\bR\bisAuthorJ\x04\b\n" +
-	"\x10\v\"\xa9\a\n" +
+	"\x10\v\"\xca\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2298,7 +2307,9 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x0freplicated_term\x18F \x01(\x04R\x0ereplicatedTerm\x12)\n" +
 	"\x10replicated_index\x18G \x01(\x04R\x0freplicatedIndex\x12,\n" +
 	"\x12member_replica_ids\x18H \x03(\x04R\x10memberReplicaIds\x124\n" +
-	"\x16has_unfinished_rebuild\x18I \x01(\bR\x14hasUnfinishedRebuildJ\x04\b3\x104*?\n" +
+	"\x16has_unfinished_rebuild\x18I \x01(\bR\x14hasUnfinishedRebuild\x12\x1f\n" +
+	"\vcommit_term\x18J \x01(\x04R\n" +
+	"commitTermJ\x04\b3\x104*?\n" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +

@@ -489,6 +489,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.ReplicatedTerm = m.ReplicatedTerm
 	r.ReplicatedIndex = m.ReplicatedIndex
 	r.HasUnfinishedRebuild = m.HasUnfinishedRebuild
+	r.CommitTerm = m.CommitTerm
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1942,6 +1943,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.HasUnfinishedRebuild {
 		i--
 		if m.HasUnfinishedRebuild {
@@ -2882,6 +2890,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.HasUnfinishedRebuild {
 		n += 3
+	}
+	if m.CommitTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7396,6 +7407,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnfinishedRebuild = bool(v != 0)
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11911,6 +11941,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUnfinishedRebuild = bool(v != 0)
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTerm", wireType)
+			}
+			m.CommitTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,89 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
+)
+
+// A recovery quorum tolerates one lost disk, and cannot detect a second one without a marker. The metadata leader knows an entry that
+// each shard has committed, so an untrusted replica grants no pre-vote to a log that ends before it. That is safe for availability:
+// Raft elects only logs that have every committed entry, so within the fault model no such candidate could have won. The terms of a
+// later generation exceed those of all earlier entries, so a loss that a recovery has accepted has no effect.
+
+// SetReportedCommits takes the ReportResponse.MissingCommits of the node's generation, and ends the wait for them.
+func (h *Host) SetReportedCommits(commits []*wire.ShardCommit) {
+	for _, w := range h.workers {
+		w.loop.Post(func() {
+			for _, commit := range commits {
+				if position := (recovery.Position{Term: commit.Term, Index: commit.Index}); w.reportedCommits[commit.Shard].IsBefore(position) {
+					w.reportedCommits[commit.Shard] = position
+				}
+			}
+			w.releasePreVotes()
+		})
+	}
+}
+
+// awaitReportedCommits must precede the start of the stored replicas, which could otherwise elect a leader before the first response.
+func (w *worker) awaitReportedCommits() {
+	if timeout := w.config.ReportedCommitsTimeout; timeout > 0 {
+		w.isAwaitingReportedCommits = true
+		w.loop.After(timeout, w.releasePreVotes)
+	}
+}
+
+func (w *worker) releasePreVotes() {
+	if !w.isAwaitingReportedCommits {
+		return
+	}
+	w.isAwaitingReportedCommits = false
+	for _, r := range slices.Clone(w.replicas) {
+		held := r.heldPreVotes
+		r.heldPreVotes = nil
+		for _, message := range held {
+			switch {
+			case r.isClosed || w.isFrozen:
+			case message.From == r.id:
+				r.send(message)
+			default:
+				r.receive(message)
+			}
+		}
+	}
+}
+
+// awaitsReportedCommit is false if all nodes with replicas have one of this shard, since no other disk can then know of its commits.
+func (r *replica) awaitsReportedCommit() bool {
+	return r.worker.isAwaitingReportedCommits && r.group != keyspace.MetadataGroup && !r.recovery.IsTrusted() &&
+		len(r.worker.topology.replicaCounts) > len(r.getDesiredNodes())
+}
+
+// getReportedCommit returns the zero Position unless the node knows of a commit in its generation.
+func (r *replica) getReportedCommit() recovery.Position {
+	if commit := r.worker.reportedCommits[r.group]; keyspace.GetGeneration(commit.Term) == r.worker.topology.generation {
+		return commit
+	}
+	return recovery.Position{}
+}
+
+// refusesLog reports whether a candidate whose log ends at last gets no pre-vote of this replica, and so no vote that counts.
+func (r *replica) refusesLog(last recovery.Position) bool {
+	return !r.recovery.IsTrusted() && last.IsBefore(r.getReportedCommit())
+}
+
+// withholdsPreVote takes a pre-vote request, or the replica's own pre-vote, of a candidate whose log ends at last. It reports whether
+// message is dropped, or held until releasePreVotes. Raft still rejects a shorter log, whose candidate may learn a commit from that.
+func (r *replica) withholdsPreVote(message *wire.RaftMessage, last recovery.Position) bool {
+	switch {
+	case last.IsBefore(r.store.getLast()):
+		return false
+	case r.awaitsReportedCommit():
+		r.heldPreVotes = slices.DeleteFunc(r.heldPreVotes, func(held *wire.RaftMessage) bool { return held.From == message.From })
+		r.heldPreVotes = append(r.heldPreVotes, message.CloneVT())
+		return true
+	}
+	return r.refusesLog(last)
+}
