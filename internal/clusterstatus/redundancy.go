@@ -2,7 +2,6 @@ package clusterstatus
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -22,15 +21,11 @@ func checkRedundancy(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) {
 	if max(activeCount, replicaCount) >= int(clusterMap.ReplicationFactor) {
 		return
 	}
-	action := "add nodes, or start the retired ones on empty directories"
 	for _, group := range ListGroups(status) {
 		group.Ready = false
-		if slices.ContainsFunc(group.Replicas, func(replica *wire.ReplicaStatus) bool { return replica.Damage != "" }) {
-			action = "add nodes, and keep the data directories of the retired ones until no replica is damaged"
-		}
 	}
 	status.Problems = append(status.Problems, &wire.Problem{
 		Description: fmt.Sprintf("each shard has only %d of %d replicas, so the cluster tolerates no failure", replicaCount, clusterMap.ReplicationFactor),
-		Action:      action,
+		Action:      "add nodes, and keep the data directories of the retired ones until each shard has its replicas",
 	})
 }

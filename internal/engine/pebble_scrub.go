@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/primakv/primakv/internal/durable"
 )
 
 // The scrub verifies the checksums of all tables, so that damage to data that nobody reads is
@@ -85,7 +87,7 @@ func (p *Pebble) verifyTables(ctx context.Context, pause time.Duration, options 
 }
 
 func (p *Pebble) verifyTable(table pebble.SSTableInfo, beforeRead func(size int) error) error {
-	return p.readTable(table, beforeRead, (*sstable.Reader).ValidateBlockChecksums, pageCacheEviction{})
+	return p.readTable(table, beforeRead, (*sstable.Reader).ValidateBlockChecksums, durable.PageCacheEviction{})
 }
 
 // readTable calls read unless table no longer exists. It bypasses the block cache, which could hide damage, and calls

@@ -115,6 +115,28 @@ func TestRepeatedRecoverResumesAnInterruptedVerification(t *testing.T) {
 	c.requireDamageReport(c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3), 1)
 }
 
+func TestRecoverReportsNoSuccessBesideADamagedLogOfAnOnlyCopy(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.stopNode(2)
+	c.getNode(1).log.DamageUnreadRecord()
+	for range 2 {
+		run := c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3)
+		c.requireDamageReport(run, keyspace.MetadataGroup, 1)
+		require.ErrorContains(t, run.err, "try a backup before you add or restart a node")
+	}
+	require.Equal(t, "old", c.readValue(), "a backup must remain possible")
+}
+
+func TestRecoverAcceptsAnIntactCopyBesideADamagedLog(t *testing.T) {
+	for number := 1; number <= 2; number++ {
+		c := startClusterWithDeadNode(t)
+		c.getNode(number).log.DamageUnreadRecord()
+		result, err := c.finishRecovery(c.startRecovery(generation.Config{}, 3))
+		require.NoError(t, err)
+		require.Empty(t, result.UnverifiedShards)
+	}
+}
+
 func TestRecoverNeedsOneIntactCopyOfTwo(t *testing.T) {
 	for _, damagedNumbers := range [][]int{{1}, {2}, {1, 2}} {
 		t.Run(fmt.Sprint(damagedNumbers), func(t *testing.T) {

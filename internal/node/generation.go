@@ -22,6 +22,8 @@ type recoveryParticipant struct {
 	frozenLogs []*wire.ReplicaLog
 	// watchedRuns holds, by run ID, the runs that this node may have to take over.
 	watchedRuns map[uint64]*watchedRun
+	// logVerifications is indexed by VerifyShardsRequest.RunId.
+	logVerifications map[uint64]*logVerification
 }
 
 func (p *recoveryParticipant) refuseRun(promise *wire.GenerationPromise) {
@@ -47,11 +49,7 @@ func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
 	case request.GetInspect():
 		n.inspect(host, replyWith)
 	case request.GetVerify() != nil:
-		host.VerifyShards(request.GetVerify(), func(response *wire.VerifyShardsResponse) {
-			n.loop.Post(func() {
-				call.ReplyAdmin(&wire.AdminResponse{Body: &wire.AdminResponse_Verification{Verification: response}})
-			})
-		})
+		n.handleVerification(call, host, request.GetVerify())
 	case request.GetFreeze().GetPromise() != nil:
 		n.handleFreeze(call, host, request.GetFreeze(), replyWith)
 	case request.GetRevoke() != nil:

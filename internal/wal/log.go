@@ -1,7 +1,7 @@
 // Package wal is the write-ahead log that all replicas of a node share: checksummed records in
 // recycled segment files with group sync, or a deterministic in-memory equivalent for tests.
 //
-// Operations return no errors. A node cannot continue after a failed write or sync, so the log
+// Operations other than Verify return no errors. A node cannot continue after a failed write or sync, so the log
 // reports one to the failure handler that it was opened with, which does not return.
 package wal
 
@@ -28,6 +28,9 @@ type Log interface {
 	Sync(done func())
 	// Read returns a record that is durable and not released. It may block on the disk.
 	Read(position Position) []byte
+	// Verify reads all that is durable and retained from the device, and returns an ErrCorrupt at damage. It blocks on the disk,
+	// and the log stays usable after any result.
+	Verify() error
 	// Release lets the log discard the records below position.
 	Release(position Position)
 	// End returns a position above all records so far and at most that of the next.

@@ -24,6 +24,7 @@ type Memory struct {
 	syncCount   int          // The calls of Sync so far.
 
 	hasLostRecords, hasNewLoss bool
+	isDamaged                  bool
 }
 
 type memoryRecord struct {
@@ -72,6 +73,23 @@ func (m *Memory) Truncate(position Position) {
 	defer m.mutex.Unlock()
 	m.records, m.end, m.durable, m.hasLostRecords = m.records[:m.countBelow(position)], position, position, true
 	m.hasNewLoss = true
+}
+
+// DamageUnreadRecord simulates damage that only Verify finds.
+func (m *Memory) DamageUnreadRecord() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isDamaged = true
+}
+
+// Verify implements Log.
+func (m *Memory) Verify() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isDamaged {
+		return ErrCorrupt
+	}
+	return nil
 }
 
 // HasLostRecords implements Log.
