@@ -35,14 +35,20 @@ type generationState struct {
 	isRestored  atomic.Pointer[bool] // Nil until mayPrecedeRecovery has needed it.
 
 	mutex        sync.RWMutex
-	storedCounts map[string]int // Lower bounds of the committed partition counts, by tenant.
+	storedCounts map[string]storedCount // By tenant.
+}
+
+// storedCount is a lower bound of a tenant's partition count in all snapshots from sinceTS on.
+type storedCount struct {
+	count   int
+	sinceTS uint64
 }
 
 // getGeneration returns a new state for each call with an unknown id.
 func (q *Queue) getGeneration(id generationID) *generationState {
 	stored, exists := q.generations.Load(id)
 	if !exists {
-		stored = &generationState{firstUsedAt: time.Now(), storedCounts: map[string]int{}}
+		stored = &generationState{firstUsedAt: time.Now(), storedCounts: map[string]storedCount{}}
 		if id != (generationID{}) {
 			stored, _ = q.generations.LoadOrStore(id, stored)
 		}
@@ -50,16 +56,18 @@ func (q *Queue) getGeneration(id generationID) *generationState {
 	return stored.(*generationState)
 }
 
-func (s *generationState) getStoredCount(tenant string) int {
+func (s *generationState) getStoredCount(tenant string) storedCount {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return max(1, s.storedCounts[tenant])
+	return s.storedCounts[tenant]
 }
 
-func (s *generationState) recordStoredCount(tenant string, count int) {
+func (s *generationState) recordStoredCount(tenant string, count int, sinceTS uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.storedCounts[tenant] = max(s.storedCounts[tenant], count)
+	if count > s.storedCounts[tenant].count {
+		s.storedCounts[tenant] = storedCount{count, sinceTS}
+	}
 }
 
 // mayPrecedeRecovery reports whether a recovery may have separated entry from its record: one of this cluster, or of the source of its restore.

@@ -65,7 +65,7 @@ func (q *Queue) loadCatalog(ctx context.Context, txn Txn) (isMigrated bool, err 
 		}
 		tenant, count := string(pair.Key[len(prefix):]), layout.DecodePartitionCount(pair.Value)
 		if counts.RaiseCount(tenant, count); generation != nil {
-			generation.recordStoredCount(tenant, count)
+			generation.recordStoredCount(tenant, count, txn.ID().StartTS)
 		}
 	}
 	stepCount, err := q.readFinishedStepCount(ctx, txn)
@@ -183,12 +183,19 @@ func (q *Queue) probeTenant(ctx context.Context, client *primakv.Client, tenant 
 	return nil
 }
 
-// getStoredCount returns a lower bound of the stored count of tenant at the commit of txn.
+// getStoredCount returns a lower bound of the stored count of tenant at the commit of txn. A cached count may be
+// later than the snapshot of txn. If txn committed below it, the snapshots in between would have a job that no count covers.
 func (q *Queue) getStoredCount(txn Txn, tenant string) int {
 	if q.PartitionCount(tenant) == 1 {
 		return 1
 	}
-	return q.getGeneration(pinGeneration(txn)).getStoredCount(tenant)
+	stored := q.getGeneration(pinGeneration(txn)).getStoredCount(tenant)
+	if target := getClientTxn(txn); target != nil {
+		target.CommitAfter(stored.sinceTS)
+	} else if txn.ID().StartTS < stored.sinceTS {
+		return 1
+	}
+	return max(1, stored.count)
 }
 
 // selectKnownPartition returns the configured partition of the job of entry, or a lower one if the stored count
@@ -224,13 +231,15 @@ func (q *Queue) preparePartition(ctx context.Context, txn Txn, from, to Entry) (
 // storeCount raises the stored count of tenant in a transaction of one shard, which holds no lock that could block a load.
 func (q *Queue) storeCount(ctx context.Context, client *primakv.Client, tenant string, count int) error {
 	var generation *generationState
+	var lastAttempt *primakv.Txn
 	err := client.Update(ctx, func(txn *primakv.Txn) error {
-		generation = q.takeSnapshot(txn)
+		generation, lastAttempt = q.takeSnapshot(txn), txn
 		_, err := q.raiseStoredCount(ctx, txn, tenant, count)
 		return err
 	})
 	if err == nil {
-		generation.recordStoredCount(tenant, count)
+		commitTS := getClientTxn(lastAttempt).Prepared().CommitTS // 0 if it has only read the count.
+		generation.recordStoredCount(tenant, count, max(lastAttempt.ID().StartTS, commitTS))
 		q.getCluster(client).catalog.RaiseCount(tenant, count)
 	}
 	return err
@@ -257,7 +266,7 @@ func (q *Queue) storeCountInTxn(ctx context.Context, txn Txn, tenant string) err
 	}
 	startTS, latestTS := txn.ID().StartTS, latestCountWriterTS.Load()
 	if !isWritten && startTS > latestTS {
-		q.getGeneration(pinGeneration(txn)).recordStoredCount(tenant, q.PartitionCount(tenant))
+		q.getGeneration(pinGeneration(txn)).recordStoredCount(tenant, q.PartitionCount(tenant), startTS)
 	}
 	for isWritten && startTS > latestTS && !latestCountWriterTS.CompareAndSwap(latestTS, startTS) {
 		latestTS = latestCountWriterTS.Load()

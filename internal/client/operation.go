@@ -38,6 +38,13 @@ func (t *Txn) answerProbe(ctx context.Context) (isProbe bool) {
 // GetClient returns the client that runs t.
 func (t *Txn) GetClient() *Client { return t.client }
 
+// CommitAfter is coordinator.Txn.CommitAfter. It sends no request.
+func (t *Txn) CommitAfter(timestamp uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.txn.CommitAfter(timestamp)
+}
+
 // ReadsAfter reports whether the snapshot of t is, or will be, at least timestamp, which the oracle has issued. It sends no request.
 func (t *Txn) ReadsAfter(timestamp uint64) bool {
 	t.mutex.Lock()

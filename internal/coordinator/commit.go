@@ -186,7 +186,7 @@ func (m *commit) prewrite() {
 	case m.sentCount == 0 && m.locksPrimaryFirst():
 		count, offset = 1, m.findPrimary()
 	}
-	if (m.hasOldStartTS || len(m.validations) > 0) && m.sentCount == 0 {
+	if (m.hasOldStartTS || len(m.validations) > 0 || m.hasLaterDependency()) && m.sentCount == 0 {
 		m.requestCommitBound()
 	}
 	if count == len(m.participants) && m.isLarge() {
@@ -218,7 +218,7 @@ func (m *commit) sendLargestPrewritesFirst() {
 }
 
 func (m *commit) canCommitInOnePhase() bool {
-	return len(m.participants) == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.hasOldStartTS
+	return len(m.participants) == 1 && len(m.validations) == 0 && m.lastPhase == afterFinalize && !m.hasOldStartTS && !m.hasLaterDependency()
 }
 
 func (m *commit) findPrimary() int {

@@ -13,9 +13,9 @@ import (
 // A client with a small LoadShare sends a whole commit to its Delegate in one request.
 
 // tryDelegate reports whether it has sent the commit to a delegate. A one-phase commit is one request
-// already, and a holder must release its spans at the moment when Commit is sent.
+// already, and a holder must release its spans at the moment when Commit is sent. The request has no field for CommitAfter.
 func (m *commit) tryDelegate() bool {
-	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.queue.priority != 0 ||
+	if m.isShared || m.lastPhase != afterFinalize || m.canCommitInOnePhase() || m.txn.queue.priority != 0 || m.hasLaterDependency() ||
 		!m.loadShare.isSmall() || slices.ContainsFunc(m.prepared.Participants, m.isUnreachableForDelegate) ||
 		slices.ContainsFunc(m.validations, func(v validation) bool { return m.isUnreachableForDelegate(v.shard) }) {
 		return false

@@ -122,6 +122,17 @@ func (m *commit) chooseStartTS(done func(error)) {
 	m.txn.ensureStartTS(done)
 }
 
+// CommitAfter makes t commit above ts, which is the start or commit timestamp of another transaction. Otherwise t may
+// commit below one that ran entirely between its snapshot and its Commit.
+func (t *Txn) CommitAfter(ts keyspace.Timestamp) { t.dependencyTS = max(t.dependencyTS, ts) }
+
+// hasLaterDependency reports whether only CommitAfter requires requestCommitBound. A StartTS that the commit
+// has yet to request will be fresh, and the commit timestamp exceeds the StartTS.
+func (m *commit) hasLaterDependency() bool {
+	startTS := m.txn.startTS.Load()
+	return startTS != 0 && startTS < m.txn.dependencyTS && !m.hasOldStartTS
+}
+
 // requestCommitBound obtains a fresh timestamp in parallel with the prewrites. Committing above it
 // orders the transaction after all that had completed when the commit began, so its validations detect their writes.
 func (m *commit) requestCommitBound() {

@@ -61,6 +61,7 @@ type Txn struct {
 
 	pinnedGeneration   uint64 // See PinGeneration.
 	isGenerationPinned bool
+	dependencyTS       keyspace.Timestamp // See CommitAfter.
 
 	// startTS is 0 until the loop sets it, which a read that its caller dropped can do at any time.
 	startTS atomic.Uint64
