@@ -13,6 +13,14 @@ The previous release never raises the floor, which a review of this fix found. S
 That is at most a safe point, which the oracle has passed, and trails it only by the age of the oldest pin or lock. The nodes report it already, unlike the ends of their leases, so no message changes.
 The increase is rounded down to a multiple of 2^47. An exact one would give two recoveries that share no survivor different floors, and so undo their order.
 
+That was still incomplete, as an independent tester (a model) of recent fixes found. `NewPlan` consulted the record floors only if the metadata group was lossy. A timed-out `recover` of the previous release
+had left a new, intact group with too low a limit. The repeated command succeeded with the oracle at 2.0 x 2^50, after 4.5 x 2^50, and reads, writes and backups failed for good.
+Every plan now counts from the record floors. That changes nothing beside a correct log, whose limit is higher.
+
+A variant of the tester's script showed another path: the previous release's command, run against upgraded nodes, makes its own plan and succeeded at 1.0 x 2^50.
+So a shard now refuses to be reopened below its highest commit or its safe point (`checkOracleFloor`). The recovery stays unfinished, and the current command completes it.
+Rejected: letting the metadata leader skip ahead on a high report. The settlement would already have used the low floor, so earlier transactions could continue.
+
 **Safety.** No leader issues a timestamp below that position. A settlement reads the floor right after a recovery has set it, 2^47 before the next change.
 The previous release uses the field in the same ways, so the change needs no cluster version.
 
@@ -26,3 +34,4 @@ The previous release uses the field in the same ways, so the change needs no clu
 
 **Tests.** `TestOracleOfAnOldClusterRepeatsNoTimestampAfterTheLossOfAllMetadataReplicas` and `TestOracleOfAnOldClusterSkipsARecoveryThatOnlyLostNodesKnow` both failed with a lower timestamp.
 So did `TestOracleRepeatsNoTimestampAfterTheLossOfAllMetadataReplicasBeforeTheUpgrade`, which resets the floor in the survivors' maps instead of running the previous release.
+`TestEveryPlanStartsTheOracleAboveTheRecordFloors` and `TestShardIsNotReopenedBelowItsTimestamps` failed without their fixes.

@@ -38,7 +38,8 @@ type Plan struct {
 func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, survivors []Survivor) *Plan {
 	next := newest.CloneVT()
 	next.Generation, next.Version = generation, max(next.Version+skippedMapVersions, generation*mapVersionsPerGeneration)
-	next.OracleFloor += keyspace.RecoveryTimestampSkip
+	// An intact metadata group is no bound on the shards' timestamps: an earlier recovery may have created it with too low a limit.
+	next.OracleFloor += measureOracleFloorLag(newest, survivors) + keyspace.RecoveryTimestampSkip
 	if next.ReplicationFactor == 0 { // In a map of data format 1. The metadata leader would count only the survivors.
 		placement.SetReplicationFactor(next)
 	}
@@ -64,7 +65,6 @@ func NewPlan(newest *wire.ClusterMap, generation uint64, lostNodeIDs []uint32, s
 		switch isLossy := !groupPlan.IsLossless || !groupPlan.coversGeneration(servedMap); {
 		case group == keyspace.MetadataGroup: // It holds no data of applications, and continues from the nodes' maps and the shards' records.
 			if isLossy {
-				next.OracleFloor += measureOracleFloorLag(newest, survivors)
 				skipLostAllocations(next, generation-newest.Generation)
 			}
 		case slices.Contains(lossyShards, group):

@@ -127,3 +127,21 @@ func TestLostNodesCountForTheReplicationFactor(t *testing.T) {
 	clusterMap.ReplicationFactor = 0
 	require.EqualValues(t, 3, NewPlan(clusterMap, 1, []uint32{2}, []Survivor{{NodeID: 1, ClusterMap: clusterMap}}).ClusterMap.ReplicationFactor)
 }
+
+// A recovery by the previous release may have replaced the metadata group with one that is intact, but whose oracle is below the shards.
+func TestEveryPlanStartsTheOracleAboveTheRecordFloors(t *testing.T) {
+	const recordFloor = 9*keyspace.RecoveryTimestampSkip - 1
+	clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 1)
+	for _, isMetadataLossless := range []bool{false, true} {
+		var survivors []Survivor
+		for nodeID := uint32(1); nodeID <= 2; nodeID++ {
+			metadata, shard := newLog(uint64(nodeID), 1, 1), newLog(uint64(nodeID), 1, 1)
+			metadata.Group, metadata.IsCurrent = keyspace.MetadataGroup, isMetadataLossless
+			survivors = append(survivors, Survivor{NodeID: nodeID, ClusterMap: clusterMap, Replicas: []Replica{metadata, shard}})
+		}
+		survivors[1].Replicas[1].RecordFloor = recordFloor
+		plan := NewPlan(clusterMap, 1, []uint32{3}, survivors)
+		require.Equal(t, isMetadataLossless, plan.Groups[keyspace.MetadataGroup].IsLossless)
+		require.Greater(t, plan.ClusterMap.OracleFloor, recordFloor+keyspace.RecoveryTimestampSkip-keyspace.MaxOracleFloorLag, "isMetadataLossless: %t", isMetadataLossless)
+	}
+}

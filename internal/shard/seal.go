@@ -74,6 +74,10 @@ func (l *leader) handleSettlement(r request, settlement *wire.SettlementRequest)
 	case *wire.SettlementRequest_Reopen:
 		next := l.seal.CloneVT()
 		if next.IsSealed {
+			if err := l.checkOracleFloor(step.Reopen.GetMinStartTs()); err != nil {
+				r.Fail(err)
+				return
+			}
 			next.IsSealed, next.IsStale, next.MinStartTs = false, false, max(next.MinStartTs, step.Reopen.GetMinStartTs())
 			l.extendLostOutcomes(next, step.Reopen)
 		}
@@ -81,6 +85,16 @@ func (l *leader) handleSettlement(r request, settlement *wire.SettlementRequest)
 	default:
 		r.Fail(rpc.Errorf(wire.ErrorCode_INVALID_REQUEST, "the settlement request for shard %d has no step", l.config.Group))
 	}
+}
+
+// checkOracleFloor keeps a sealed shard closed if the oracle has restarted below its timestamps, as after a plan of the previous
+// release. The recovery then stays unfinished, and the next one starts higher. Neither bound rises while the shard is sealed, so
+// both are of earlier generations, and a correct floor is never refused.
+func (l *leader) checkOracleFloor(floor keyspace.Timestamp) *wire.Error {
+	if highestTS := max(l.seal.CompleteThroughTs, l.state.Watermarks().SafePoint); floor < highestTS {
+		return rpc.Errorf(wire.ErrorCode_CONFLICT, "the oracle has restarted at %d, below timestamp %d of shard %d; use `primakv recover` of the nodes' release", floor, highestTS, l.config.Group)
+	}
+	return nil
 }
 
 // extendLostOutcomes adds the range of reopen to that of next. It ends above all earlier ranges, so it can only shorten their gaps.

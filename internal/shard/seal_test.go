@@ -58,3 +58,22 @@ func TestSettlementRequestWithoutARecoveryDoesNotCloseAShard(t *testing.T) {
 	require.False(t, h.leader.Report().IsClosed)
 	require.Equal(t, "read 10: absent", h.runScriptLine("read txn=10 keys=(k)"))
 }
+
+// The command of the previous release can restart the oracle below the timestamps of the surviving shards.
+func TestShardIsNotReopenedBelowItsTimestamps(t *testing.T) {
+	for name, lines := range map[string][]string{
+		"commit":     {"prewrite txn=10 put=(a:1) ttl=60000", "commit txn=10 at=500"},
+		"safe point": {"watermarks safe-point=500 horizon=5 outcomes=5"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			for _, line := range append(lines, "change-leader term=16777217", "seal generation=1") {
+				h.runScriptLine(line)
+			}
+			require.Equal(t, "reopen 0: error CONFLICT", h.runScriptLine("reopen generation=1 at=499"))
+			require.True(t, h.leader.Report().IsClosed)
+			require.Equal(t, "reopen 0: ok", h.runScriptLine("reopen generation=1 at=1000"))
+			require.False(t, h.leader.Report().IsClosed)
+		})
+	}
+}
