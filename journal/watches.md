@@ -117,3 +117,9 @@ The first form of the check failed on one seed of 300. All three nodes that a cl
 The check now exempts such a client, as the simulator already did for its operator.
 
 The scenario `wakeup` passed on seeds 1 and 2 with 1,610 claims, 499 abandoned claims, 14 partitions, 7 node kills and 2 kills of the whole cluster.
+
+## Round trips above the session timeout
+
+Above a round trip of 500 ms, a session expires between two polls, and the client opens a new one each time. That was suspected to make `Wait` fail.
+In the simulator, with one seed, none of 300 waits for an entry failed at round trips of 0.4 to 1.2 s, of the client alone or of all links. Half of them
+expired, and half fired. At 1 s, a watch fired up to 3.5 s after the commit, and a confirmation took up to 4.0 s of the 5 s that a gateway `Wait` allows. Nothing was changed.
