@@ -186,4 +186,16 @@ These are as strict or stricter:
 | the log's extent | The erased record needs no idle second, and is checked in five positions. |
 | the election model | It prunes fewer states: empty disks, and copies that lack only a vote, are searched too. |
 | `TestRemovedLeaderSuppliesValueOfItsLastEntryAfterLogTruncation` | It was an expected failure, and passes at cluster version 5. Version 4 keeps that outage. |
-| `TestTTLExceedsItsBoundOnlyWhileLargeCommitsNeedThat` | The TTL now doubles per abort, and each value is still exact. |
+
+## Fourth review
+
+An independent tester (a model) read the diffs from 826ccbdd to 6237bd7c, and ran some tests with a fix reverted or mutated.
+
+| test | what was lost | action |
+| --- | --- | --- |
+| `TestTTLExceedsItsBoundOnlyWhileLargeCommitsNeedThat` | The first raised TTL had no upper bound. | It must be twice the one that expired. |
+| `TestCopyOfTheOnlySurvivingReplicaServesNothing` | It checked only a write. | A read must fail too. |
+| `TestRecoverWaitsForNoCopyToAnEmptyNode` | Its predecessor had a full recipient, the exact loss report and a later restart. | Restored. |
+| `TestMetadataGroupWithoutAReadableCheckpointRecovers` | It ran no `recover`, so it could notice neither a fix nor a false success. | It runs one, which times out. That showed that the simulator cancelled too late with a slow clock, and panicked. |
+| `TestOracleRepeatsNoTimestampAfterTheLossOfAllMetadataReplicasBeforeTheUpgrade` | It has 2 shards instead of 1, and waits 30 s. | Kept. The fix needs a surviving shard replica whose safe point has followed the test's jump of the oracle. |
+| the tests of the two undone fixes of `recover` | They are expected failures again, or deleted with their subject. | Kept. |

@@ -32,8 +32,8 @@ func TestTTLExceedsItsBoundOnlyWhileLargeCommitsNeedThat(t *testing.T) {
 	h := newHarness(t)
 	require.LessOrEqual(t, h.runLargeCommit(uploadTime, committedResponse), MaxAdaptiveTTL)
 	require.LessOrEqual(t, h.runLargeCommit(0, abortedResponse), MaxAdaptiveTTL, "the slow commit has kept its locks")
-	require.LessOrEqual(t, h.runLargeCommit(uploadTime, abortedResponse), MaxAdaptiveTTL, "the abort has preceded the expiry")
 	ttl := h.runLargeCommit(uploadTime, abortedResponse)
+	require.LessOrEqual(t, ttl, MaxAdaptiveTTL, "the abort has preceded the expiry")
 	for ttl < uploadTime {
 		ttl *= 2
 		require.Equal(t, ttl, h.runLargeCommit(uploadTime, abortedResponse))

@@ -17,21 +17,38 @@ import (
 // Node 1 has the only data, and node 2 cannot receive a copy. See journal/bug-failed-copy-blocks-recover.md.
 func TestRecoverWaitsForNoCopyToAnEmptyNode(t *testing.T) {
 	for name, dropsMessage := range map[string]func(*wire.RaftMessage) bool{
-		"snapshot": func(message *wire.RaftMessage) bool { return message.Chunk != nil },
-		"log":      func(message *wire.RaftMessage) bool { return len(message.Entries) > 0 },
+		"snapshot":  func(message *wire.RaftMessage) bool { return message.Chunk != nil },
+		"log":       func(message *wire.RaftMessage) bool { return len(message.Entries) > 0 },
+		"full disk": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithLaggingNode(t)
 			c.restartNode(1)
 			c.startEmptyNode(2)
 			c.scheduler.Advance(10 * time.Second)
-			c.dropsRaftMessage = dropsMessage
+			freeBytes := int64(10 << 30)
+			c.restartWithDisk(2, &freeBytes)
+			if c.dropsRaftMessage = dropsMessage; dropsMessage == nil {
+				freeBytes = 5 << 20
+			}
 			run := c.startRecovery(c.confirmAllNodes(generation.Config{AcceptsDataLoss: true}), 3)
 			c.scheduler.Advance(10 * time.Second)
 			require.True(t, run.isDone)
-			require.NoError(t, run.err)
+			result, err := c.finishRecovery(run)
+			require.NoError(t, err)
+			require.Equal(t, []keyspace.GroupID{1}, result.LossyShards)
+			require.Len(t, result.RetiredNodes, 1)
 			require.Equal(t, "old", c.readValue())
+			require.Equal(t, dropsMessage != nil, c.tryWriteValue("during the copy"), "only a full disk refuses new data")
+
+			freeBytes, c.dropsRaftMessage = 10<<30, nil
+			c.scheduler.Advance(2 * time.Minute)
+			require.Equal(t, result.Generation, c.getStatus().Generation)
+			require.Len(t, c.getStatus().Losses, 1)
 			c.writeValue("later")
+			c.restartNode(1)
+			c.scheduler.Advance(10 * time.Second)
+			require.Equal(t, "later", c.readValue())
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
@@ -56,10 +57,12 @@ func TestCopyOfTheOnlySurvivingReplicaServesNothing(t *testing.T) {
 	c := recoverBesideAnEmptyNode(t)
 	staleCopy := c.copyDisk(1)
 	c.writeValue("later")
+	read := &wire.Request{Group: 1, Body: &wire.Request_Read{Read: &wire.ReadRequest{Ts: c.getTimestamp(), Keys: [][]byte{c.findKey(1)}}}}
 	c.stopNode(1)
 	require.NoError(t, c.startNode(1, staleCopy))
 	c.scheduler.Advance(time.Minute)
 	require.False(t, c.tryWriteValue("forked"))
+	require.NotNil(t, c.awaitResponse(func(done func(*wire.Response)) { c.client.Call(read, time.Second, done) }).Error)
 }
 
 // No other node knows of the write, so neither the metadata group nor a learner could tell the copy from a current disk.

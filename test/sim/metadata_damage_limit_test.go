@@ -1,21 +1,26 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
 // See journal/bug-damage-to-both-copies-of-a-checkpoint.md.
 func TestMetadataGroupWithoutAReadableCheckpointRecovers(t *testing.T) {
-	s, _ := startCheckpointingCluster(t, 3)
+	s, issuedTS := startCheckpointingCluster(t, 3)
 	s.damageMetadata(bothCopiesStart, s.machines...)
 	s.scheduler.Advance(time.Minute)
 	var violation error
 	if s.requestTimestamp() == 0 {
-		violation = errors.New("the cluster issues no timestamp a minute after the damage")
+		_, violation = s.recoverCluster(generation.Config{})
 	}
-	knownbug.ExpectRace(t, violation)
+	if violation == nil {
+		require.Greater(t, s.requestTimestamp(), issuedTS)
+	}
+	knownbug.Expect(t, violation)
 }

@@ -92,7 +92,9 @@ func (s *simulation) recoverCluster(config generation.Config, lost ...*machine) 
 			result, err = final, finalErr
 			done()
 		})
-		s.operator.After(recoveryTimeout-time.Second, func() { run.Cancel(context.DeadlineExceeded) })
+		// The cancellation must precede the timeout of runUntilDone, even if the operator's clock is slow.
+		timeout := time.Duration(float64(recoveryTimeout-time.Second) * min(1, s.operator.clockRate))
+		s.operator.After(timeout, func() { run.Cancel(context.DeadlineExceeded) })
 	})
 	return result, err
 }
