@@ -1,6 +1,7 @@
 package jobqueue
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -29,10 +30,21 @@ func checkBatchSize(limit int) error {
 	return nil
 }
 
-// getClaimOverhead bounds the bytes that the claim of job writes beside its payload. It has 6 keys: the
+// batchSize is the size of the claims of a batch.
+type batchSize struct{ payloadSize, overheadSize int }
+
+func (s *batchSize) addJob(payloadSize, overheadSize int) {
+	s.payloadSize, s.overheadSize = s.payloadSize+payloadSize, s.overheadSize+overheadSize
+}
+
+func (s *batchSize) isFull() bool {
+	return s.payloadSize > maxBatchPayloadSize || s.overheadSize > maxBatchOverheadSize
+}
+
+// getClaimOverhead bounds the bytes that the claim of a job of tenant writes beside its payload. It has 6 keys: the
 // record, the lease, two entries and two counters. Each holds the tenant in its key or its value.
-func (q *Queue) getClaimOverhead(job Job) int {
-	return 6 * q.keys.MaxPairSize(job.Tenant)
+func (q *Queue) getClaimOverhead(tenant string) int {
+	return 6 * q.keys.MaxPairSize(tenant)
 }
 
 // readBatch returns the jobs of the first valid entries that fit one batch. Each read takes as many records as fit.
@@ -42,9 +54,9 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 	}
 	var batch []indexedJob
 	batchIDs := make(map[ID]bool, len(entries))
-	payloadSize, overheadSize := 0, 0
+	var size batchSize
 	for len(entries) > 0 {
-		count := q.countFittingEntries(tenant, entries, maxBatchPayloadSize-payloadSize)
+		count := q.countFittingEntries(tenant, entries, maxBatchPayloadSize-size.payloadSize)
 		jobs, err := q.readIndexedJobs(ctx, txn, entries[:count], now)
 		if err != nil {
 			return nil, err
@@ -60,18 +72,31 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 				continue
 			}
 			batchIDs[indexed.entry.JobID] = true
-			payloadSize, overheadSize = payloadSize+len(indexed.job.Payload), overheadSize+q.getClaimOverhead(indexed.job)
+			size.addJob(len(indexed.job.Payload), q.getClaimOverhead(indexed.job.Tenant))
 			// CompleteIf and RetryIf count each record twice: as the new and as the expected value. One job always fits.
-			if 2*(payloadSize+overheadSize) > primakv.MaxTxnSize {
+			if 2*(size.payloadSize+size.overheadSize) > primakv.MaxTxnSize {
 				return batch, nil
 			}
 			batch = append(batch, indexed)
-			if payloadSize > maxBatchPayloadSize || overheadSize > maxBatchOverheadSize {
+			if size.isFull() {
 				return batch, nil
 			}
 		}
 	}
 	return batch, nil
+}
+
+// releaseEntriesAfter frees the entries that follow lastKey, the last of a batch, for other operations. The batch does not depend on them.
+func releaseEntriesAfter(txn Txn, entries []layout.StoredEntry, lastKey []byte) {
+	var keys [][]byte
+	for _, entry := range entries {
+		if bytes.Compare(entry.Key, lastKey) > 0 {
+			keys = append(keys, entry.Key)
+		}
+	}
+	if target := getClientTxn(txn); target != nil && len(keys) > 0 {
+		target.ReleaseEntries(keys)
+	}
 }
 
 // countFittingEntries counts entries through the first whose payload exceeds the rest of freeSize. An entry

@@ -62,6 +62,7 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 	for filter.passedCount < maxPassedCount {
 		var entries []layout.StoredEntry
 		var lastKey []byte
+		var minSize batchSize // An entry without a payload size counts as 0.
 		for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{Limit: limit + filter.passedCount, SkipLocked: true}) {
 			if err != nil {
 				filter.checkPartition(ctx, err)
@@ -69,9 +70,10 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 			}
 			if entry, ok := q.keys.DecodeEntry(state, pair.Key, pair.Value); ok && filter.acceptsEntry(entry) {
 				entries = append(entries, entry)
+				minSize.addJob(entry.PayloadSize, q.getClaimOverhead(entry.Tenant))
 			}
-			if lastKey = pair.Key; len(entries) == limit {
-				break
+			if lastKey = pair.Key; len(entries) == limit || minSize.isFull() {
+				break // The scan releases the reservations of the entries that it has not returned.
 			}
 		}
 		if lastKey == nil {
@@ -84,6 +86,7 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		}
 		if len(jobs) > 0 {
 			lastKey = jobs[len(jobs)-1].entry.Key // The batch may end before the last entry.
+			releaseEntriesAfter(txn, entries, lastKey)
 		}
 		if jobs = filter.passExpiringJobs(jobs, latest); len(jobs) > 0 {
 			return jobs, false, nil

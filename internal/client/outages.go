@@ -63,6 +63,14 @@ func (t *Txn) RewindQueueScans() {
 	t.txn.RewindQueueScans()
 }
 
+// ReleaseEntries is coordinator.Txn.ReleaseEntries, and waits until the leaders have answered.
+func (t *Txn) ReleaseEntries(keys [][]byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.txn.ReleaseEntries(keys)
+	t.waitForReleases()
+}
+
 // CancelCommitInOutage makes the commit of t end with context.Canceled if the shard of its primary is unavailable.
 // It would otherwise wait for its outcome until that shard returns.
 func (t *Txn) CancelCommitInOutage() {

@@ -127,6 +127,19 @@ func (t *Txn) releaseInheritedReservations() {
 	}
 }
 
+// ReleaseEntries ends the reservations of keys, which a SkipLocked scan has returned, and removes them from the read set, as if
+// the scan had skipped them. So no result of the caller may depend on them. It ignores the keys that t has written.
+func (t *Txn) ReleaseEntries(keys [][]byte) {
+	isReleased := map[string]bool{}
+	for _, key := range keys {
+		if use := t.keys.get(key); t.state == stateOpen && use.isReserved && use.mutation == nil {
+			isReleased[string(key)] = true
+			t.keys.set(t.keys.copyBytes(key), keyUse{})
+		}
+	}
+	t.coordinator.loop.Post(func() { t.releaseSomeReservations(isReleased) })
+}
+
 func (t *Txn) releaseSomeReservations(isReleased map[string]bool) {
 	t.sendReleases(slices.DeleteFunc(slices.Clone(t.reservedKeys), func(key []byte) bool { return !isReleased[string(key)] }))
 	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return isReleased[string(key)] })
