@@ -67,17 +67,17 @@ func (c *claimCall) commitRenewal(ctx context.Context, claimed []ClaimedJob) (re
 	return renewed, omitted
 }
 
-// startReleases is startReleasesAfter for a claim that has committed.
+// startReleases is startReleasesAfter for the latest claim, which has committed.
 func (c *claimCall) startReleases(claimed ...ClaimedJob) {
-	c.startReleasesAfter(primakv.Committed, claimed)
+	c.startReleasesAfter(primakv.Committed, claimed, c.sequences)
 }
 
 // startReleasesAfter commits releaseJob for each job, through any outage, also after a Close of the client. Each
 // job has its own transaction, so that it waits for no shard of another. outcome is that of the claim, as far as it is known.
-func (c *claimCall) startReleasesAfter(outcome primakv.State, claimed []ClaimedJob) {
+func (c *claimCall) startReleasesAfter(outcome primakv.State, claimed []ClaimedJob, sequences map[ID]time.Time) {
 	for _, job := range claimed {
 		c.releases.Go(func() {
-			for !c.commitRelease(job, outcome) {
+			for !c.commitRelease(job, sequences[job.Job.ID], outcome) {
 				time.Sleep(repeatDelay)
 			}
 		})
@@ -85,10 +85,12 @@ func (c *claimCall) startReleasesAfter(outcome primakv.State, claimed []ClaimedJ
 }
 
 // commitRelease returns false if it may have written nothing, and a later call may succeed.
-func (c *claimCall) commitRelease(claimed ClaimedJob, outcome primakv.State) (isFinal bool) {
+func (c *claimCall) commitRelease(claimed ClaimedJob, sequence time.Time, outcome primakv.State) (isFinal bool) {
 	ctx := context.Background()
 	err := c.callOpenClient(func(client claimClient) error {
-		return client.Update(ctx, func(txn *primakv.Txn) error { return c.queue.releaseJob(ctx, txn, claimed, outcome, time.Now()) })
+		return client.Update(ctx, func(txn *primakv.Txn) error {
+			return c.queue.releaseJob(ctx, txn, claimed, sequence, outcome, time.Now())
+		})
 	})
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
 		return c.settleTxn(unknown.ID) == primakv.Committed
@@ -128,8 +130,8 @@ func (c *claimCall) settleTxn(id primakv.TxnID) primakv.State {
 
 // releaseJob uncounts the attempt of claimed, which no worker has received. It makes the job Ready if claimed still holds
 // the lease, or if the job has since run out of attempts. It is idempotent, and ignores a claim that has not committed,
-// because it removes the token of claimed from the lease or from the revocation list.
-func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, outcome primakv.State, now time.Time) error {
+// because it removes the token of claimed from the lease or from the revocation list. sequence is that of the claimed entry.
+func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, sequence time.Time, outcome primakv.State, now time.Time) error {
 	id := claimed.Job.ID
 	values, err := txn.BatchGet(ctx, [][]byte{q.keys.AppendJob(nil, id[:]), q.keys.AppendLease(nil, id[:])})
 	if err != nil || values[0] == nil {
@@ -140,10 +142,22 @@ func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, out
 		return err
 	}
 	job := stored.uncountAttempt()
+	putRecord := func() error {
+		return txn.Put(q.keys.AppendJob(nil, id[:]), layout.AppendJob(nil, layout.Job(job)))
+	}
+	moveJob := func(from Entry) error {
+		if err := putRecord(); err != nil {
+			return err
+		}
+		return q.moveEntryWithSequence(ctx, txn, q.locateSharedEntry(from), job.Entry(), len(job.Payload), sequence)
+	}
 	if lease, lossErr := checkLease(claimed.Lease, values[1]); lossErr == nil && stored.State == Running {
 		job = requeueOrExpire(job, now, 0)
 		job.ReadyAt = stored.ReadyAt // The job keeps its position.
-		return q.endAttempt(ctx, txn, job, q.locateSharedEntry(lease.Entry()))
+		if err := moveJob(lease.Entry()); err != nil {
+			return err
+		}
+		return txn.Delete(q.keys.AppendLease(nil, id[:]))
 	}
 	tokens, err := q.readRevocations(ctx, txn, id)
 	index := slices.Index(tokens, claimed.Lease.Token)
@@ -159,9 +173,9 @@ func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, out
 	}
 	if job.State == Dead && !stored.canRunAt(now) && job.canRunAt(now) && job.canRunAt(job.ReadyAt) {
 		job.State, job.EndedAt = Ready, time.Time{}
-		return q.putJob(ctx, txn, job, q.locateSharedEntry(stored.Entry()), job.Entry())
+		return moveJob(stored.Entry())
 	}
-	return txn.Put(q.keys.AppendJob(nil, id[:]), layout.AppendJob(nil, layout.Job(job)))
+	return putRecord()
 }
 
 // uncountAttempt keeps countClaims the same, so no fencing token repeats. A payload that only an earlier version

@@ -117,7 +117,9 @@ type claimCall struct {
 	// commitAllowance lengthens the next leases. Without it, the call would not end if every commit took over half of LeaseDuration.
 	commitAllowance time.Duration
 	claimedAt       time.Time // The start of the leases of the latest claim.
-	releases        sync.WaitGroup
+	// sequences holds those of the Ready entries that the latest claim has removed. Each claim makes a new map.
+	sequences map[ID]time.Time
+	releases  sync.WaitGroup
 }
 
 // commitClaim also commits if it finds no job, since an invalid entry wakes workers until it is repaired.
@@ -126,6 +128,10 @@ func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, l
 		c.queue.claimAttemptCount.Add(1)
 		getClientTxn(txn).CancelCommitInOutage()
 		due, _, err := c.queue.takeHead(ctx, txn, Ready, tenant, partition, time.Now(), limit)
+		c.sequences = make(map[ID]time.Time, len(due))
+		for _, indexed := range due {
+			c.sequences[indexed.entry.JobID] = c.queue.keys.DecodeSequence(indexed.entry.Key)
+		}
 		if c.claimedAt = time.Now(); err == nil { // The reads may have waited for a lock or a shard.
 			claimed, err = c.queue.startAttempts(ctx, txn, due, c.claimedAt, c.queue.config.LeaseDuration+c.commitAllowance)
 		}
@@ -137,9 +143,10 @@ func (c *claimCall) commitClaim(ctx context.Context, tenant string, partition, l
 	}
 	leased := slices.DeleteFunc(claimed, func(job ClaimedJob) bool { return job.Job.State == Dead })
 	if unknown, ok := errors.AsType[*primakv.OutcomeUnknownError](err); ok {
+		sequences := c.sequences
 		c.releases.Go(func() {
 			if outcome := c.settleTxn(unknown.ID); outcome != primakv.Aborted {
-				c.startReleasesAfter(outcome, leased)
+				c.startReleasesAfter(outcome, leased, sequences)
 			}
 		})
 	}

@@ -160,7 +160,7 @@ export class Queue {
 
   /**
    * Waits on a watch of all partitions until it has claimed a job, and returns a lease of which at least half remains:
-   * { job, expiry, token, partition }. The job's counters and its next ready entry use partition, that of the claimed entry.
+   * { job, expiry, token, partition, entryKey }. The job's counters and its next ready entry use partition, that of the claimed entry, entryKey.
    * A claim that it commits but does not return is no attempt: it is undone in the background while the process runs.
    */
   async waitAndClaim() {
@@ -327,7 +327,7 @@ export class Queue {
     const read = await this.#gateway.tryCall("Read", { txn, keysBytes: [encodeBase64(this.#encodeJobKey(id))], format: "BYTES" });
     if (!read) return this.#passEntry(partition, entry.key, keys);
     // The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
-    const { lease, mutations } = this.#buildClaim(id, partition, read.entries[0], entry.readyAt, readClock() + 999_999n, duration);
+    const { lease, mutations } = this.#buildClaim(entry.key, partition, read.entries[0], entry.readyAt, readClock() + 999_999n, duration);
     if (suspectsOutage && !lease) {
       const deadKeys = this.#listShardKeys(id, partition, State.dead);
       if (!(await this.#gateway.probeKeys(deadKeys))) return this.#passEntry(partition, entry.key, deadKeys);
@@ -377,7 +377,7 @@ export class Queue {
   }
 
   /** Is idempotent: it removes lease.token from the lease or from the revocation list. */
-  async #commitRelease(gateway, txn, { job: claimed, token, partition }, isCommitted) {
+  async #commitRelease(gateway, txn, { job: claimed, token, partition, entryKey }, isCommitted) {
     const [{ id }, now] = [claimed, readClock()];
     const keys = [this.#encodeJobKey(id), this.#encodeLeaseKey(id), this.#encodeRevocationsKey(id)];
     const [jobKey, leaseKey, revocationsKey] = keys;
@@ -386,18 +386,19 @@ export class Queue {
     const stored = decodeJob(id, record);
     if (!stored?.attempt || !stored.tenant.equals(claimed.tenant) || !stored.payload.equals(claimed.payload)) return;
     const tokenOffset = revocations.indexOf(token);
+    const readyKey = stored.readyAt === claimed.readyAt ? entryKey : undefined; // The job keeps its position.
     let job = uncountAttempt(stored);
     let mutations;
     if (stored.state === State.running && token.equals(storedLease.subarray(leaseTokenOffset, leaseTokenOffset + tokenSize))) {
       const storedExpiry = storedLease.readBigUInt64BE(leaseExpiryOffset); // A renewal may have committed.
       job = requeueOrExpire(job, now, now);
-      mutations = [buildDelete(leaseKey), ...this.#buildMove(State.running, storedExpiry, job, partition)];
+      mutations = [buildDelete(leaseKey), ...this.#buildMove(State.running, storedExpiry, job, partition, readyKey)];
     } else if (revocations.length ? tokenOffset % tokenSize === revocationsHeaderSize : isCommitted && isExpiredByRevocationOf(stored, claimed)) {
       const remaining = concatenateBytes(revocations.subarray(0, tokenOffset), revocations.subarray(tokenOffset + tokenSize));
       mutations = [remaining.length > revocationsHeaderSize ? buildPut(revocationsKey, remaining) : buildDelete(revocationsKey)];
       if (stored.state === State.dead && !canRunAt(stored, now) && canRunAt(job, now) && canRunAt(job, job.readyAt)) {
         job = { ...job, state: State.ready, endedAt: 0n };
-        mutations.push(...this.#buildMove(State.dead, stored.endedAt, job, partition));
+        mutations.push(...this.#buildMove(State.dead, stored.endedAt, job, partition, readyKey));
       }
     } else {
       return;
@@ -423,7 +424,8 @@ export class Queue {
   }
 
   /** Returns the lease, if any, and the mutations that accompany the removal of the ready entry. */
-  #buildClaim(id, partition, record, readyAt, now, duration) {
+  #buildClaim(entryKey, partition, record, readyAt, now, duration) {
+    const id = entryKey.subarray(-idSize);
     if (record.valueBytes === undefined) return { mutations: [] };
     const job = decodeJob(id, Buffer.from(record.valueBytes, "base64"));
     if (!job) return { mutations: this.#buildInsertion(State.dead, now, id, partition) };
@@ -434,7 +436,7 @@ export class Queue {
       return { mutations: [buildPut(jobKey, encodeJob(expired)), ...this.#buildInsertion(State.dead, now, id, partition)] };
     }
     const running = { ...job, state: State.running, attempt: job.attempt + 1 };
-    const lease = { job: running, expiry: now + duration, token: randomBytes(tokenSize), partition };
+    const lease = { job: running, expiry: now + duration, token: randomBytes(tokenSize), partition, entryKey };
     const records = [buildPut(jobKey, encodeJob(running)), buildPut(this.#encodeLeaseKey(id), encodeLease(lease))];
     return { lease, mutations: [...records, ...this.#buildInsertion(State.running, lease.expiry, id, partition)] };
   }
@@ -486,26 +488,27 @@ export class Queue {
     return job?.state === State.running && storedLease.equals(encodeLease(lease)) ? job : undefined;
   }
 
-  /** Replaces the entry in the index of state, which is not ready, with that of job, which is not running. */
-  #buildMove(state, time, job, partition) {
+  /** Replaces the entry in the index of state, which is not ready, with that of job, which is not running. A ready job gets readyKey, if set. */
+  #buildMove(state, time, job, partition, readyKey) {
+    const [nextTime, nextKey] = job.state === State.ready ? [job.readyAt, readyKey] : [job.endedAt];
     return [
       ...this.#buildRemoval(state, this.#encodeEntryKey(state, time, job.id, partition), partition),
-      ...this.#buildInsertion(job.state, job.state === State.ready ? job.readyAt : job.endedAt, job.id, partition, job.payload.length),
+      ...this.#buildInsertion(job.state, nextTime, job.id, partition, job.payload.length, nextKey),
     ];
   }
 
-  #buildInsertion(state, time, id, partition, payloadSize = 0) {
-    return [this.#buildEntry(state, time, id, partition, payloadSize), this.#buildCounterAdd(state, partition, 1)];
+  #buildInsertion(state, time, id, partition, payloadSize = 0, entryKey = undefined) {
+    return [this.#buildEntry(state, time, id, partition, payloadSize, entryKey), this.#buildCounterAdd(state, partition, 1)];
   }
 
   #buildRemoval(state, entryKey, partition) {
     return [buildDelete(entryKey), this.#buildCounterAdd(state, partition, -1)];
   }
 
-  #buildEntry(state, time, id, partition, payloadSize = 0) {
+  #buildEntry(state, time, id, partition, payloadSize = 0, entryKey = undefined) {
     const isSized = state === State.ready && payloadSize > maxUnsizedPayloadSize;
     const header = isSized ? concatenateBytes("{\x03", encodeUint32(payloadSize)) : "{\x02";
-    return buildPut(this.#encodeEntryKey(state, time, id, partition), concatenateBytes(header, this.#tenant));
+    return buildPut(entryKey ?? this.#encodeEntryKey(state, time, id, partition), concatenateBytes(header, this.#tenant));
   }
 
   #buildCounterAdd(state, partition, delta) {

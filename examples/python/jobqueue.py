@@ -81,6 +81,7 @@ class Lease:
     expiry: int
     token: bytes
     partition: int  # That of the claimed entry. The job's counters and its next ready entry use it too.
+    entry_key: bytes  # That of the claimed entry, which a release restores.
 
 
 def requeue_or_expire(job, claim_time, now):
@@ -335,7 +336,7 @@ class Queue:
             self._pass_entry(partition, entry_key, keys)
             return None
         # The calls above may have been repeated through an outage, so the deadline and the lease need a new time.
-        lease, mutations = self._build_claim(job_id, partition, read["entries"][0], ready_at, time.time_ns(), duration)
+        lease, mutations = self._build_claim(entry_key, partition, read["entries"][0], ready_at, time.time_ns(), duration)
         if suspects_outage and not lease and not self._gateway.probe_keys(keys := self._list_shard_keys(job_id, partition, DEAD)):
             self._pass_entry(partition, entry_key, keys)
             return None
@@ -392,17 +393,18 @@ class Queue:
         if not stored or not stored.attempt or (stored.tenant, stored.payload) != (lease.job.tenant, lease.job.payload):
             return
         job = stored.uncount_attempt()
+        ready_key = lease.entry_key if job.ready_at == lease.job.ready_at else None  # The job keeps its position.
         tokens = [revocations[offset : offset + TOKEN_SIZE] for offset in range(len(REVOCATIONS_HEADER), len(revocations), TOKEN_SIZE)]
         if stored.state == RUNNING and stored_lease[LEASE_TOKEN] == lease.token:
             stored_expiry = int.from_bytes(stored_lease[LEASE_EXPIRY], "big")  # A renewal may have committed.
             job = requeue_or_expire(job, now, now)
-            mutations = [build_delete(lease_key), *self._build_move(RUNNING, stored_expiry, job, partition)]
+            mutations = [build_delete(lease_key), *self._build_move(RUNNING, stored_expiry, job, partition, ready_key)]
         elif lease.token in tokens or (is_committed and not tokens and stored.is_expired_by_revocation_of(lease.job)):
             tokens = [token for token in tokens if token != lease.token]
             mutations = [build_put(revocations_key, REVOCATIONS_HEADER + b"".join(tokens)) if tokens else build_delete(revocations_key)]
             if stored.state == DEAD and not stored.can_run_at(now) and job.can_run_at(max(now, job.ready_at)):
                 job = replace(job, state=READY, ended_at=0)
-                mutations += self._build_move(DEAD, stored.ended_at, job, partition)
+                mutations += self._build_move(DEAD, stored.ended_at, job, partition, ready_key)
         else:
             return
         gateway.commit_transaction({"txn": read["txn"], "readTokens": [read["readToken"]], "mutations": [build_put(job_key, encode_job(job)), *mutations]})
@@ -423,10 +425,11 @@ class Queue:
             self._guess_time = time.monotonic() + GUESS_PAUSE_SECONDS
         return scan, None, None
 
-    def _build_claim(self, job_id, partition, record, ready_at, now, duration):
+    def _build_claim(self, entry_key, partition, record, ready_at, now, duration):
         """Returns the lease or None, and the mutations that accompany the removal of the ready entry."""
         if "valueBytes" not in record:
             return None, []
+        job_id = entry_key[-ID_SIZE:]
         job = decode_job(job_id, base64.b64decode(record["valueBytes"]))
         if not job:
             return None, self._build_insertion(DEAD, now, job_id, partition)
@@ -436,7 +439,7 @@ class Queue:
         if not job.can_run_at(now):
             expired = replace(job, state=DEAD, ended_at=now)
             return None, [build_put(job_key, encode_job(expired)), *self._build_insertion(DEAD, now, job_id, partition)]
-        lease = Lease(replace(job, state=RUNNING, attempt=job.attempt + 1), now + duration, os.urandom(TOKEN_SIZE), partition)
+        lease = Lease(replace(job, state=RUNNING, attempt=job.attempt + 1), now + duration, os.urandom(TOKEN_SIZE), partition, entry_key)
         return lease, [
             build_put(job_key, encode_job(lease.job)),
             build_put(self._encode_lease_key(job_id), encode_lease(lease)),
@@ -489,23 +492,24 @@ class Queue:
         job = decode_job(lease.job.id, record)
         return job if job and job.state == RUNNING and stored_lease == encode_lease(lease) else None
 
-    def _build_move(self, state, entry_time, job, partition):
-        """Replaces the entry in the index of state, which is not READY, with that of job, which is not running."""
+    def _build_move(self, state, entry_time, job, partition, ready_key=None):
+        """Replaces the entry in the index of state, which is not READY, with that of job, which is not running. A ready job gets ready_key, if set."""
+        next_time, next_key = (job.ready_at, ready_key) if job.state == READY else (job.ended_at, None)
         return [
             *self._build_removal(state, self._encode_entry_key(state, entry_time, job.id, partition), partition),
-            *self._build_insertion(job.state, job.ready_at if job.state == READY else job.ended_at, job.id, partition, len(job.payload)),
+            *self._build_insertion(job.state, next_time, job.id, partition, len(job.payload), next_key),
         ]
 
-    def _build_insertion(self, state, entry_time, job_id, partition, payload_size=0):
-        return [self._build_entry(state, entry_time, job_id, partition, payload_size), self._build_counter_add(state, partition, 1)]
+    def _build_insertion(self, state, entry_time, job_id, partition, payload_size=0, entry_key=None):
+        return [self._build_entry(state, entry_time, job_id, partition, payload_size, entry_key), self._build_counter_add(state, partition, 1)]
 
     def _build_removal(self, state, entry_key, partition):
         return [build_delete(entry_key), self._build_counter_add(state, partition, -1)]
 
-    def _build_entry(self, state, entry_time, job_id, partition, payload_size=0):
+    def _build_entry(self, state, entry_time, job_id, partition, payload_size=0, entry_key=None):
         is_sized = state == READY and payload_size > MAX_UNSIZED_PAYLOAD_SIZE
         header = b"{\x03" + payload_size.to_bytes(4, "big") if is_sized else b"{\x02"
-        return build_put(self._encode_entry_key(state, entry_time, job_id, partition), header + self._tenant)
+        return build_put(entry_key or self._encode_entry_key(state, entry_time, job_id, partition), header + self._tenant)
 
     def _build_counter_add(self, state, partition, delta):
         return {"keyBytes": encode_base64(self._encode_counter_prefix(partition) + STATE_LETTERS[state]), "add": delta}

@@ -119,6 +119,14 @@ func (k Keys) AppendReadyEntry(buffer []byte, entry Entry, partition int, sequen
 	return append(appendTime(appendTime(k.AppendPartition(buffer, Ready, entry.Tenant, partition), entry.Time), sequence), entry.JobID[:]...)
 }
 
+// DecodeSequence returns the SEQUENCE of the key of a Ready entry that DecodeEntry has accepted, or zero if it has none.
+func (k Keys) DecodeSequence(key []byte) time.Time {
+	if _, _, suffix, _ := cutTag(key[len(k)+len("{r"):]); len(suffix) == maxEntrySuffixSize {
+		return decodeTime(suffix[integerSize:])
+	}
+	return time.Time{}
+}
+
 // AppendSharedEntry appends the key of a Running, Finished or Dead entry.
 func (k Keys) AppendSharedEntry(buffer []byte, entry Entry) []byte {
 	key := k.AppendPartition(buffer, entry.State, "", SelectPartition(entry.JobID, SharedPartitionCount))
