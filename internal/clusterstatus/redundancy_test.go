@@ -51,6 +51,28 @@ func TestReplicasThatNoNodeCanTakeAreAProblem(t *testing.T) {
 	}
 }
 
+// Only the last shard has a replica on node 3, which can take no others.
+func TestEachGroupWithTooFewReplicasIsAProblem(t *testing.T) {
+	for name, test := range map[string]struct {
+		thirdState wire.NodeState
+		liveIDs    []uint32
+	}{
+		"draining": {wire.NodeState_DRAINING, []uint32{1, 2, 3}},
+		"dead":     {wire.NodeState_ACTIVE, []uint32{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 2)
+			clusterMap.Nodes[2].State = test.thirdState
+			clusterMap.Groups[0].NodeIds, clusterMap.Groups[1].NodeIds, clusterMap.Groups[2].NodeIds = []uint32{1, 2}, []uint32{1, 2}, []uint32{1, 2, 3}
+			status := Assemble(clusterMap, buildSettledReports(clusterMap, test.liveIDs...))
+			require.False(t, status.Metadata.Ready)
+			require.False(t, status.Shards[0].Ready)
+			require.Equal(t, slices.Contains(test.liveIDs, 3), status.Shards[1].Ready)
+			require.Contains(t, fmt.Sprint(status.Problems), "only 2 of 3 replicas for the metadata group and shard 1, so the cluster tolerates no failure")
+		})
+	}
+}
+
 func TestClusterIsReadyOnceADeadNodeIsReplaced(t *testing.T) {
 	var nodes []*wire.Node
 	for index, zone := range []string{"a", "a", "b", "b", "c"} {

@@ -50,7 +50,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	checkRecovery(clusterMap, reports, status)
 	status.Problems = append(status.Problems, listDiskProblems(status.Nodes)...)
 	checkBalance(clusterMap, status)
-	checkRedundancy(clusterMap, status)
+	checkRedundancy(clusterMap, status, targetCount)
 	return status
 }
 

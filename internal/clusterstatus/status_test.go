@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -132,7 +133,10 @@ func TestGroupThatAwaitsMoreReplicasIsNotReady(t *testing.T) {
 	require.Len(t, status.Problems, 1)
 	require.Equal(t, "shard 8: more replicas have yet to be added", status.Problems[0].Description)
 
-	require.True(t, Assemble(clusterMap, reports[:1]).Shards[7].Ready, "no live node can take another replica")
+	status = Assemble(clusterMap, reports[:1])
+	require.False(t, status.Shards[7].Ready, "one replica is not fully replicated")
+	require.NotContains(t, fmt.Sprint(status.Problems), "more replicas have yet to be added", "no live node can take another replica")
+	require.Contains(t, fmt.Sprint(status.Problems), "only 1 of 3 replicas for shard 8")
 }
 
 func TestSlowNodeIsNamedWithItsCause(t *testing.T) {
