@@ -10,7 +10,8 @@
 | A recovery left the metadata group two replicas, one on a draining node. With two active nodes, placement moved that replica instead of adding a third, although the drain could not finish. The death of one member then stopped the cluster until it returned. | the third | A group with fewer than three replicas always gains one first. | `TestGroupWithTooFewReplicasKeepsADrainingMember` |
 | The check was wrong. With a retention of 50 ms and syncs of 20 ms, each of its [five split transactions](bug-test-restart-probe-outlasts-its-snapshot.md) takes 110 ms, and often ends with a correct `ErrTxnTooOld`. It then discarded those that had committed. The second seed reported "no commit" after 6 commits on all shards. | the first two | It repeats only the transaction that expired. All five must still commit within the same 3 s. | the measurement below |
 
-Both tests fail without their fixes. `TestCommitOfAllShardsFollowsARestartInTime` runs the three seeds, but any change of a message alters their schedules.
+Both tests fail without their fixes. `TestCommitOfAllShardsFollowsARestartInTime` runs the three seeds and forces the restart, but any change of a message alters their schedules.
+`TestCommitFollowsARestartAfterARecoveryBesideADrainingMetadataMember` therefore scripts the third, and fails without the fix of placement.
 
 **Measured** with 600 seeds of a patched simulator that always has those settings, 4 shards and latencies up to 5 ms, on about 545 restarts:
 
@@ -25,4 +26,5 @@ The check was thus the main cause of the failures.
 **Wrong guess.** One cause for all three seeds, the [longer commit path](cost-of-version-5.md). That can only have made the expiry more frequent.
 
 **Limit.** If a recovery leaves the metadata group two replicas and the only other node is draining, it has no third until a node joins.
-The check therefore does not kill a member of such a group. That case was found by reading.
+`status` [reports that](bug-status-hides-missing-replicas.md). The check first skipped the restart in that state, which a review showed to hide the bug of placement too. It now adds a node,
+waits for three replicas in every group, and then restarts (`TestCommitFollowsARestartOnceANodeReplacesADrainingOne`). It repeats an expired transaction only at the shortest retention.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
+	"github.com/primakv/primakv/internal/wire"
 )
 
 const (
@@ -80,24 +81,45 @@ func (s *simulation) returnToFormerHost(m *machine) func() {
 // without an operator.
 func (s *simulation) checkRestart() error {
 	random := s.scheduler.Rand()
-	if random.IntN(2) == 0 {
+	if random.IntN(2) == 0 && !s.requiresRestartCheck {
 		return nil
 	}
 	s.scheduler.Advance(2 * s.settings.reportInterval) // No report from before the last fault remains.
 	if err := s.waitUntil(recoveryTimeout, s.checkReplicas); err != nil {
 		return err
 	}
-	members := s.listMembers(keyspace.GroupID(1 + random.IntN(s.settings.shardCount)))
-	if len(members) < 3 {
+	shard := keyspace.GroupID(1 + random.IntN(s.settings.shardCount))
+	if len(s.listMembers(shard)) < 3 && !s.requiresRestartCheck {
 		return nil
 	}
+	if err := s.restoreRedundancy(); err != nil {
+		return err
+	}
+	members := s.listMembers(shard)
 	random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-	dead, restarted := members[0], members[1]
-	// After a recovery beside a drain, the metadata group can have two replicas until a node joins. Its quorum needs both.
-	if metadataMembers := s.listMembers(keyspace.MetadataGroup); len(metadataMembers) < 3 && slices.Contains(metadataMembers, dead) {
-		s.coverage["restart skipped for a metadata group without redundancy"]++
+	return s.checkCommitAfterRestart(members[0], members[1])
+}
+
+// restoreRedundancy adds a node if a group has fewer than three replicas, as after a recovery beside a drain.
+func (s *simulation) restoreRedundancy() error {
+	lacksReplicas := func() bool {
+		return slices.ContainsFunc(s.findCurrentMap().Groups, func(group *wire.Placement) bool { return len(group.NodeIds) < 3 })
+	}
+	if !lacksReplicas() {
 		return nil
 	}
+	s.coverage["node added before the restart"]++
+	s.addMachine().start()
+	return s.waitUntil(recoveryTimeout, func() error {
+		if lacksReplicas() {
+			return fmt.Errorf("a group has fewer than 3 replicas after a node was added\n%s", s.describeReplicas())
+		}
+		return s.checkReplicas()
+	})
+}
+
+func (s *simulation) checkCommitAfterRestart(dead, restarted *machine) error {
+	random := s.scheduler.Rand()
 	s.logf("%s dies", dead.address)
 	dead.crash()
 	defer dead.start()

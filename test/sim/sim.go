@@ -42,6 +42,9 @@ type settings struct {
 	timing                        multiraft.Timing
 }
 
+// shortestVersionRetention is less than the duration of some final transactions.
+const shortestVersionRetention = 50 * time.Millisecond
+
 func drawSettings(random *rand.Rand) settings {
 	const ms = time.Millisecond
 	drawn := settings{
@@ -54,7 +57,7 @@ func drawSettings(random *rand.Rand) settings {
 		faultInterval:    drawOne(random, []time.Duration{400 * ms, 1000 * ms, 3000 * ms}),
 		syncLatency:      drawOne(random, []time.Duration{ms / 2, 3 * ms, 20 * ms}),
 		memoryLimit:      drawOne(random, []int64{16 << 10, 128 << 10, 64 << 20}),
-		versionRetention: drawOne(random, []time.Duration{50 * ms, 300 * ms, 1500 * ms, 10 * time.Second}),
+		versionRetention: drawOne(random, []time.Duration{shortestVersionRetention, 300 * ms, 1500 * ms, 10 * time.Second}),
 		outcomeRetention: drawOne(random, []time.Duration{100 * ms, 2 * time.Second, time.Hour, time.Hour, time.Hour}),
 		reportInterval:   drawOne(random, []time.Duration{50 * ms, 250 * ms}),
 		replaceAfter:     drawOne(random, []time.Duration{1500 * ms, 5 * time.Second}),
@@ -90,6 +93,8 @@ type simulation struct {
 	machines []*machine
 	clients  []*client
 	operator *client // Sends the administrative requests and the final checks. It has no faults.
+
+	requiresRestartCheck bool // Otherwise checkRestart runs in half of the seeds.
 
 	generateBody      func(*rand.Rand) []step
 	extraFaults       []fault // Enabled in addition to the drawn ones.
