@@ -3,8 +3,10 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -121,13 +123,28 @@ func (m *commit) abortParticipants(cause error, done func()) {
 		return m.isClosed || m.loop.Now() > deadline
 	}
 	m.abortCount++
+	reservedShards := m.listReservedSecondaries()
 	m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(response *wire.Response) {
 		if decided, ok := readDecision(m.prepared.ID, response); ok {
 			m.finalizeSecondaries(decided)
+			// A prewrite in flight can lock an entry after the snapshot of a later scan, which then skips it as that of a concurrent
+			// transaction. So WaitForReleases includes the response to a copy of the Finalize, which is idempotent.
+			for _, shard := range reservedShards {
+				request := new(finalizeMessage).set(decided)
+				request.Group = shard
+				m.txn.sendRelease(request)
+			}
 		}
 		done()
 		m.abortCount--
 		m.checkDrained()
+	})
+}
+
+// listReservedSecondaries returns the secondaries on which the transaction holds reservations.
+func (m *commit) listReservedSecondaries() []keyspace.GroupID {
+	return slices.DeleteFunc(slices.Clone(m.prepared.Participants), func(shard keyspace.GroupID) bool {
+		return shard == m.primaryShard || !slices.ContainsFunc(m.txn.reservedKeys, func(key []byte) bool { return m.locateKey(key) == shard })
 	})
 }
 

@@ -99,3 +99,31 @@ func TestWaitForReleasesCoversTheAbortOfACancelledCommit(t *testing.T) {
 	h.expectFinalizeAfterAbort("finalize(ABORTED)@2")
 	released.expect()
 }
+
+// A late prewrite can lock the entry after the snapshot of a later scan, which then takes the two transactions for concurrent.
+func TestWaitForReleasesCoversTheFinalizeAtTheShardOfAReservedEntry(t *testing.T) {
+	for name, endCommit := range map[string]func(*harness, Task){
+		"cancellation": func(_ *harness, task Task) { task.Cancel(context.Canceled) },
+		"conflict":     func(h *harness, _ Task) { h.answer(newConflict(key3), "prewrite@3") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			txn := h.begin(Options{})
+			h.fetchReservedEntry(txn, false)
+			committed, task := h.commit(h.put(txn, key1, key2, key3))
+			h.lockPrimary(1)
+			endCommit(h, task)
+			h.answer(abortedResponse, "abort@1")
+			require.True(t, committed.isDone)
+			h.answer(emptyResponse, "releasereservations@2")
+
+			require.True(t, txn.MayHoldReservations())
+			released := h.newResult()
+			txn.WaitForReleases(released.set)
+			h.expectNoPending("finalize(ABORTED)@3")
+			require.False(t, released.isDone)
+			h.answer(emptyResponse, "finalize(ABORTED)@2")
+			released.expect()
+		})
+	}
+}
