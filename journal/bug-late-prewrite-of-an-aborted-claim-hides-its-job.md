@@ -10,7 +10,8 @@ which a leader without the lock first confirms with the primary. A commit that f
 
 **Fix.** `abortParticipants` sends a copy of the `Finalize` as a call to each secondary on which the transaction holds reservations, and `WaitForReleases` includes the response.
 
-**Test.** `TestWaitForReleasesCoversTheFinalizeAtTheShardOfAReservedEntry`, whose two cases failed before.
+**Test.** `TestWaitForReleasesCoversTheFinalizeAtTheShardOfAReservedEntry`, whose two cases failed before. `TestCancelledClaimCausesNoErrEmpty` with 3,000 claims
+failed in 1 of 11 runs before the fix, and in none of 39 after it.
 
 **Wrong guess.** The test first failed beside [the release of a batch's entries](bug-batch-reserves-jobs-it-does-not-take.md), and passed 64 times without it. A run with five times the claims failed there too.
 
