@@ -15,7 +15,8 @@ import (
 type Config struct {
 	// Endpoints are the host:port addresses of one or more nodes. The client discovers the others.
 	Endpoints []string
-	// TLS enables TLS if it is not nil.
+	// TLS enables TLS if it is not nil. Once its Certificates have expired, waits and reruns end with ErrUnavailable.
+	// With GetClientCertificate, they continue until that returns a renewed certificate.
 	TLS *tls.Config
 }
 
@@ -52,7 +53,7 @@ func (c *Client) Close() error {
 // panics, the transaction is rolled back. After a Prepare or Commit in fn, that rollback can fail: Update
 // then returns ErrTxnCommitted, or ErrOutcomeUnknown at most a second after the end of ctx.
 //
-// Update reruns fn, until ctx ends or the cluster is replaced, after ErrConflict, ErrTxnAborted,
+// Update reruns fn, until ctx ends, the cluster is replaced or the client's certificate expires, after ErrConflict, ErrTxnAborted,
 // ErrOverloaded or ErrUnavailable. Each of these means that the attempt did not and cannot commit. fn should
 // therefore have no effects outside the transaction that are unsafe to repeat.
 //

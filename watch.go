@@ -28,7 +28,7 @@ func (t *Txn) Watch(start, end []byte) *Watch {
 //
 // Wait never misses a change, but may return without one, so read again. It lasts through leader
 // changes and outages until ctx ends, and fails with ErrOverloaded if a shard has no room for the watch,
-// or with ErrUnavailable if another cluster has replaced the client's.
+// or with ErrUnavailable if another cluster has replaced the client's, or its certificate has expired (see [Config.TLS]).
 func (w *Watch) Wait(ctx context.Context) error { return w.txn.unwrap().WaitForChange(ctx, w.change) }
 
 // WaitForEntry returns the index of one of prefixes under which a SkipLocked scan would find an entry.

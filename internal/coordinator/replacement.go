@@ -6,7 +6,7 @@ import (
 )
 
 // errClusterReplaced ends the retries and watches that outlast an outage, because this one cannot end.
-var errClusterReplaced = errors.New("the cluster that this client connected to has been replaced, or upgraded beyond the client's version; open a new client")
+var errClusterReplaced = errors.New("the client cannot reconnect, because its certificate has expired or its cluster has been replaced or upgraded beyond its version; open a new client")
 
 // checkReplacement returns an error that matches errClusterReplaced and ErrUnavailable, or nil.
 func (c *Coordinator) checkReplacement() error {

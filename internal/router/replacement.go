@@ -13,8 +13,8 @@ import (
 // replacedAfter is the time in which searches and map requests reach any node of the cluster that still responds.
 const replacedAfter = 3 * time.Second
 
-// foreignAddresses holds the addresses at which a node of another cluster or of a later version has refused the latest
-// connection. Every response empties it, because the router's own cluster then still exists.
+// foreignAddresses holds the addresses at which a node has refused the latest connection permanently: it is of another cluster
+// or of a later version, or the client's certificate has expired. Every response empties it, because the router's own cluster then still exists.
 type foreignAddresses struct {
 	addresses []string
 	since     time.Duration // When the first was added.
@@ -26,7 +26,7 @@ func (f *foreignAddresses) recordDisconnect(address string, cause error, now tim
 		f.since = now
 	}
 	f.addresses = slices.DeleteFunc(f.addresses, func(other string) bool { return other == address })
-	if isRefusedAsOutdated(cause) || errors.Is(cause, rpc.ErrClusterMismatch) {
+	if isRefusedAsOutdated(cause) || errors.Is(cause, rpc.ErrClusterMismatch) || errors.Is(cause, rpc.ErrCertificateExpired) {
 		f.addresses, f.cause = append(f.addresses, address), cause
 	}
 }
@@ -54,8 +54,8 @@ func (f *foreignAddresses) includesMajority(addresses []string) bool {
 	return 2*count > len(addresses)
 }
 
-// CheckReplacement returns UNAVAILABLE if no node responds, and another cluster has most of the nodes' or
-// the seeds' addresses. A single reused address does not make an outage of several nodes a replacement.
+// CheckReplacement returns UNAVAILABLE if no node responds, and most of the nodes' or
+// the seeds' addresses are foreignAddresses. A single reused address does not make an outage of several nodes a replacement.
 func (r *Router) CheckReplacement() *wire.Error {
 	foreign := &r.foreign
 	if r.loop.Now()-foreign.since < replacedAfter || !foreign.includesMajority(r.maps.nodeAddresses) && !foreign.includesMajority(r.seeds) {

@@ -25,6 +25,9 @@ const MaxQueueTime = 3 * time.Second
 // ErrClusterMismatch is the cause of a disconnect from a node of another cluster.
 var ErrClusterMismatch = errors.New("cluster ID mismatch")
 
+// ErrCertificateExpired is the cause of a disconnect from a node that has refused a certificate that the process cannot replace.
+var ErrCertificateExpired = errors.New("the client's certificate expired")
+
 // Sender sends messages to nodes and connects on demand.
 type Sender interface {
 	SendRequest(address string, request *wire.Request)

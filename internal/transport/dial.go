@@ -84,7 +84,7 @@ func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error)
 	}
 	reader, start := c.newReader(socket), time.Now()
 	if c.peerID, err = requestUpgrade(socket, reader, address, p.newUpgradeHeader(address)); err != nil {
-		return upgradedSocket{}, fmt.Errorf("%w: %w", errHandshake, err)
+		return upgradedSocket{}, fmt.Errorf("%w: %w", errHandshake, classifyCertificateRefusal(err, p.config.TLS, time.Now()))
 	}
 	return upgradedSocket{socket, reader, time.Since(start)}, nil
 }
