@@ -27,17 +27,22 @@ func TestDeleteIfOfAStaleEntryKeepsTheNewJobInARestoredCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, f.update(func(txn *primakv.Txn) error { return txn.Delete(append([]byte(f.prefix+"j"), finished.ID[:]...)) }))
 
+	f.restoreIntoNewCluster()
+	f.enqueue(jobqueue.Job{ID: finished.ID})
+	require.ErrorIs(t, f.deleteIf(finished.Entry()), primakv.ErrConditionFailed)
+	job, _ := f.requireClaim(epoch)
+	require.Equal(t, finished.ID, job.ID)
+}
+
+// restoreIntoNewCluster replaces f.client.
+func (f *fixture) restoreIntoNewCluster() {
+	t, ctx := f.T, f.Context()
 	path, options := filepath.Join(t.TempDir(), "backup"), backup.Options{Concurrency: 1, Timeout: time.Minute, OnProgress: func(int) {}}
-	_, err = backup.Create(ctx, (*client.Client)(f.client), path, options)
+	_, err := backup.Create(ctx, (*client.Client)(f.client), path, options)
 	require.NoError(t, err)
 	file, err := backup.Open(ctx, path, func(int) {})
 	require.NoError(t, err)
 	defer file.Close()
 	f.client = primakvtest.StartCluster(t)
 	require.NoError(t, file.Restore(ctx, (*client.Client)(f.client), options))
-
-	f.enqueue(jobqueue.Job{ID: finished.ID})
-	require.ErrorIs(t, f.deleteIf(finished.Entry()), primakv.ErrConditionFailed)
-	job, _ := f.requireClaim(epoch)
-	require.Equal(t, finished.ID, job.ID)
 }

@@ -23,6 +23,18 @@ func TestGroupResumesAfterARestartBeforeADemotion(t *testing.T) {
 	c.write(0, 1)
 }
 
+// A pause of over 2 s ends the trust in a replica. See journal/bug-second-fault-before-a-demotion.md.
+func TestGroupResumesAfterAPauseBeforeADemotion(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	c.write(0, 1)
+	c.crash(3)
+	c.getReplica(2, 0).recovery.Distrust(1)
+	knownbug.Expect(t, c.checkServes())
+
+	c.start(3)
+	c.write(0, 1)
+}
+
 // The vote of the hung node would complete the quorum. See journal/bug-hung-voter-blocks-an-election.md.
 func TestGroupResumesBesideAHungDiskAndASecondFault(t *testing.T) {
 	for name, scenario := range map[string]struct {

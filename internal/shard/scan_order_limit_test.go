@@ -1,0 +1,27 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+// The primary has aborted the deletion of entryKey, and its Finalize is late. See journal/empty-scans.md.
+func TestSkipLockedPageOmitsNoEarlierEntryWhoseHolderHasAborted(t *testing.T) {
+	h := newHarness(t)
+	h.storeEntry(entryKey, 2)
+	h.storeEntry(localTag+"z", 4)
+	h.lockEntry(10, wire.Operation_DELETE)
+	scan := h.startSkipLockedScan(20)
+	if scan.response == nil {
+		h.waitForStatusQuery()(wire.TxnState_ABORTED, 0)
+	}
+	scan.requirePage(t, 1, false)
+	var violation error
+	if key := string(scan.response.GetScan().Entries[0].Key); key != entryKey {
+		violation = fmt.Errorf("the page has %q, expected the earlier entry %q", key, entryKey)
+	}
+	knownbug.Expect(t, violation)
+}

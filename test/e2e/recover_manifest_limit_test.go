@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/localcluster"
+	"github.com/primakv/primakv/test/knownbug"
+)
+
+// See journal/bug-recover-misses-a-damaged-log.md.
+func TestRecoverReportsNoSuccessBesideADamagedEngineManifest(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 3, ShardCount: 2})
+	cli.requireSuccess("put", "key", "value")
+	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
+	listPaths := func(pattern string) []string {
+		paths, err := filepath.Glob(filepath.Join(cluster.NodeDirectory(0), pattern))
+		require.NoError(t, err)
+		return paths
+	}
+	manifests := listPaths("store/*/MANIFEST-*")
+	require.NotEmpty(t, manifests)
+	for _, path := range manifests {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damaged!"), 8)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
+	var violation error
+	if cli.run("recover", "--lost", "2,3", "--accept-data-loss").exitCode == 0 {
+		violation = errors.New("recover has succeeded, although the only copy does not survive a restart")
+	}
+
+	require.NoError(t, cluster.Kill(0))
+	require.NoError(t, cluster.Restart(0))
+	waitUntil(t, "node 1 has moved its store aside", func() bool { return len(listPaths("damaged-*")) > 0 })
+	knownbug.Expect(t, violation)
+}
