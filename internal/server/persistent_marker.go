@@ -32,10 +32,18 @@ const (
 // persistentMarker is a locked file that outlasts a reboot. It is written in the background, so that no commit waits for a
 // second disk, and therefore holds only positions below which an intact log never returns.
 type persistentMarker struct {
-	file    *os.File
-	content []byte // Owned by runWriter once that has started.
+	file    syncedFile
+	content []byte // Owned by runWriter once that has started. It is nil after a failed write or sync.
 
 	stopRequested, stopped chan struct{}
+}
+
+// syncedFile is the part of an *os.File that an open persistentMarker uses.
+type syncedFile interface {
+	io.WriterAt
+	io.Closer
+	Sync() error
+	Name() string
 }
 
 // verifyPersistentMarker implements node.Config.VerifyOnlyCopy with a position up to which the log has been durable. The end of
@@ -126,33 +134,39 @@ func (s *Server) startMarkerWriter(marker *persistentMarker, encode func() []byt
 	go marker.runWriter(encode, s.logPersistentMarkerFailure)
 }
 
-// runWriter ends at the first failure.
+// runWriter retries a failed write at each interval, and calls onFailure only for the first of consecutive failures.
 func (m *persistentMarker) runWriter(encode func() []byte, onFailure func(error)) {
 	defer close(m.stopped)
 	ticker := time.NewTicker(persistentMarkerInterval)
 	defer ticker.Stop()
-	for isFinal := false; !isFinal; {
+	for isFinal, isFailing := false, false; !isFinal; {
 		select {
 		case <-ticker.C:
 		case <-m.stopRequested:
 			isFinal = true
 		}
-		if err := m.writeContent(encode()); err != nil {
+		err := m.writeContent(encode())
+		if err != nil && !isFailing {
 			onFailure(err)
-			return
 		}
+		isFailing = err != nil
 	}
 }
 
+// writeContent repeats the whole write after a failure, because a failed sync may leave pages clean that never reached the disk.
 func (m *persistentMarker) writeContent(content []byte) error {
 	if bytes.Equal(content, m.content) {
 		return nil
 	}
-	m.content = content
+	m.content = nil
 	if _, err := m.file.WriteAt(content, 0); err != nil {
 		return err
 	}
-	return m.file.Sync()
+	if err := m.file.Sync(); err != nil {
+		return err
+	}
+	m.content = content
+	return nil
 }
 
 // close stores the last content. m may be nil.

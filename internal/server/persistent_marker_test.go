@@ -3,7 +3,9 @@ package server
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +77,46 @@ func TestPersistentMarkerRevealsAStaleCopyAfterAPowerLoss(t *testing.T) {
 	require.NoError(t, os.RemoveAll(config.RuntimeDirectory))
 	_, err := Start(stale)
 	require.ErrorIs(t, err, multiraft.ErrLostEntries)
+}
+
+// failingMarkerFile fails its first writes or syncs. A failed sync discards the written content, as Linux may.
+type failingMarkerFile struct {
+	syncedFile
+	writeFailureCount, syncFailureCount int
+	writtenContent, durableContent      []byte
+}
+
+func (f *failingMarkerFile) WriteAt(content []byte, _ int64) (int, error) {
+	if f.writeFailureCount--; f.writeFailureCount >= 0 {
+		return 0, syscall.ENOSPC
+	}
+	f.writtenContent = content
+	return len(content), nil
+}
+
+func (f *failingMarkerFile) Sync() error {
+	if f.syncFailureCount--; f.syncFailureCount >= 0 {
+		f.writtenContent = f.durableContent
+		return syscall.EIO
+	}
+	f.durableContent = f.writtenContent
+	return nil
+}
+
+func (f *failingMarkerFile) Close() error { return nil }
+
+func TestPersistentMarkerIsRewrittenAfterFailures(t *testing.T) {
+	for name, file := range map[string]*failingMarkerFile{"write": {writeFailureCount: 3}, "sync": {syncFailureCount: 3}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				marker := &persistentMarker{file: file, stopRequested: make(chan struct{}), stopped: make(chan struct{})}
+				content, warningCount := appendMarkerSlot(nil, 1), 0
+				go marker.runWriter(func() []byte { return content }, func(error) { warningCount++ })
+				time.Sleep(10 * persistentMarkerInterval) // In virtual time.
+				require.NoError(t, marker.close())
+				require.Equal(t, content, file.durableContent)
+				require.Equal(t, 1, warningCount)
+			})
+		})
+	}
 }
