@@ -98,15 +98,21 @@ func (r *replica) expireLeader() {
 func (r *replica) shouldReplaceLeader() bool {
 	condition := r.getCondition(r.leaderID)
 	return condition >= wire.HealthCondition_HEALTH_SLOW && r.getCondition(r.id) < condition && r.isReadyToLead() &&
-		(condition == wire.HealthCondition_HEALTH_BLOCKED || r.canElectWithoutLeader())
+		(condition == wire.HealthCondition_HEALTH_BLOCKED || r.canCommitWithoutLeader())
 }
 
-// canElectWithoutLeader reports whether a majority of the voters is neither the leader nor unreachable. Otherwise a campaign
-// needs the vote of the leader, which refuses it, and the replica would only keep forgetting whom to name to clients.
-func (r *replica) canElectWithoutLeader() bool {
+// canCommitWithoutLeader reports whether a majority of the voters is neither the leader nor unreachable. It counts the demoted
+// voters that this replica would promote. Otherwise the leader stays, and a campaign would only forget whom to name to clients.
+func (r *replica) canCommitWithoutLeader() bool {
+	isReachable := func(id uint64) bool { return r.worker.host.health.GetSilentTicks(keyspace.GetNodeID(id)) == 0 }
 	count := 0
 	for _, id := range r.applied.Voters {
-		if id != r.leaderID && r.worker.host.health.GetSilentTicks(keyspace.GetNodeID(id)) == 0 {
+		if id != r.leaderID && isReachable(id) {
+			count++
+		}
+	}
+	for _, id := range r.applied.Demoted {
+		if !r.isVoter(id) && isReachable(id) && r.getCondition(id) < wire.HealthCondition_HEALTH_SLOW && !r.hasFailedDisk(id) {
 			count++
 		}
 	}

@@ -155,8 +155,11 @@ func (r *replica) receive(message *wire.RaftMessage) {
 	if r.isInstallingSnapshot() && (message.Type != wire.RaftMessageType_RAFT_HEARTBEAT || message.Term != r.store.term) {
 		return // The log and the hard state must not change.
 	}
-	if message.Type == wire.RaftMessageType_RAFT_PRE_VOTE && r.withholdsPreVote(message, recovery.Position{Term: message.LogTerm, Index: message.Index}) {
-		return
+	if message.Type == wire.RaftMessageType_RAFT_PRE_VOTE {
+		r.transferIfPeersHaveQuorum(message.From)
+		if r.withholdsPreVote(message, recovery.Position{Term: message.LogTerm, Index: message.Index}) {
+			return
+		}
 	}
 	switch message.Type {
 	case wire.RaftMessageType_RAFT_PRE_VOTE, wire.RaftMessageType_RAFT_VOTE:

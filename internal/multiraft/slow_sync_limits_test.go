@@ -68,3 +68,19 @@ func TestSlowLeaderKeepsItsLeadershipIfTheQuorumNeedsItsDisk(t *testing.T) {
 	c.writeEverySecond(60)
 	require.Greater(t, c.findLeader(0), uint32(1), "nodes 2 and 3 can commit without the disk of node 1")
 }
+
+func TestSlowLeaderTransfersBesideABlockedLink(t *testing.T) {
+	for _, syncDelay := range []time.Duration{400 * time.Millisecond, 3 * time.Second} {
+		c := startCluster(t, 1, Timing{}, 3, threeNodes)
+		c.blockLinks(func(fromID, toID uint32) bool { return min(fromID, toID) == 1 && max(fromID, toID) == 3 })
+		c.writeEverySecond(10)
+		require.EqualValues(t, 1, c.findLeader(0))
+		require.Len(t, c.getReplica(1, 0).applied.Demoted, 1)
+		c.getNode(1).syncDelay = syncDelay
+		c.writeEverySecond(60)
+		require.EqualValues(t, 2, c.findLeader(0))
+		response := c.call(2, c.makeWrite(0, 0))
+		c.waitUntil(syncDelay/2, func() bool { return *response != nil })
+		require.Nil(t, (*response).Error)
+	}
+}

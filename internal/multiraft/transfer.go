@@ -25,6 +25,24 @@ func (r *replica) transferIfSlow() bool {
 	} else if r.worker.host.GetHealth().Cause == wire.DelayCause_DELAY_DISK && r.isNeededForQuorum() {
 		return false // The election would wait for several of the slow syncs, and each later commit for as many as before.
 	}
+	return r.transferToBetterThan(condition)
+}
+
+// transferIfPeersHaveQuorum handles a pre-vote from senderID. A leader that cannot reach a peer does not know whether the others can.
+// A follower knows that, and campaigns against a slow leader only if canCommitWithoutLeader holds.
+func (r *replica) transferIfPeersHaveQuorum(senderID uint64) {
+	host := r.worker.host
+	isUnreachable := func(p *peer) bool { return host.health.GetSilentTicks(keyspace.GetNodeID(p.id)) > 0 }
+	if r.leadership == nil || host.GetHealth().Cause != wire.DelayCause_DELAY_DISK {
+		return
+	}
+	if sender := r.leadership.getPeer(senderID); sender != nil && sender.isResponsive() && slices.ContainsFunc(r.leadership.peers, isUnreachable) {
+		r.transferToBetterThan(r.getCondition(r.id))
+	}
+}
+
+// transferToBetterThan passes the leadership to a ready replica whose condition is below condition, and reports whether there is one.
+func (r *replica) transferToBetterThan(condition wire.HealthCondition) bool {
 	return r.transferToBest(func(p *peer) bool {
 		isReady := r.isSettled(p) || p.readyTicks > 0 && condition >= wire.HealthCondition_HEALTH_SLOW
 		return isReady && r.getCondition(p.id) < condition && r.isDesired(p.id)
