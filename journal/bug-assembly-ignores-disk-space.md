@@ -14,6 +14,19 @@ Its leader passes the leadership to the voter with the most free space, since it
 
 **Failed attempt.** A plain step-down made two full nodes win in turn for 40 terms.
 
-**Cost.** Nobody knows the size of an assembly in advance. If no node has room, each attempt takes a disk to about 10 MiB before it frees the space.
+**Cost.** Nobody knows the size of an assembly in advance. If no node has room, each attempt takes a disk to between about 10 and 42 MiB before it frees the space.
 
 **Tests.** `TestAssemblyWritesNothingToAnExhaustedDisk`, `TestAssemblyMovesToTheNodeWithDiskSpace` and `TestOnlyOneAssemblyAtATimeUsesACriticalDisk`, all of which failed before.
+
+## That fix was incomplete
+
+**Found by** an independent tester (a model) of recent fixes, on ext4 with a shard of 153 MiB and about 100 MiB free on two nodes. The leader wrote until its disk was full and its node blocked, and the shard stayed down beside a node with 547 MiB.
+
+**Cause.** The check covered only the next page, but `mvcc.Importer` writes nothing until it has a batch of 8 MiB or more. The importer of the tests writes each record at once, and their free space is constant.
+
+**Fix.** The check also counts the records that the assembly has imported, up to 32 MiB: the batch that is being collected, and the previous one, which the measurement may not include.
+The tester's scenario then passed in 4 of 4 runs, with three amounts of free space and memory limits of 256 MiB and 2 GiB.
+
+**Cost.** An assembly needs up to 32 MiB more than before. A leader that another program's writes block during an assembly is still not replaced by a damaged peer; that was read, not run.
+
+**Test.** `TestAssemblyCountsTheRecordsThatItsImporterBuffers`, which failed before.

@@ -24,6 +24,10 @@ const (
 	// A source is skipped if it does not respond for silentSourceElectionTimeouts, or sends no data for pageTimeout.
 	silentSourceElectionTimeouts = 2
 	pageTimeout                  = time.Minute
+
+	// maxUnmeasuredImportBytes bounds the imported records that the free disk space does not reflect yet. An mvcc.Importer
+	// collects batches of up to 16 MiB, and its previous batch may be newer than the measurement.
+	maxUnmeasuredImportBytes = 32 << 20
 )
 
 // assembly lasts for one leadership.
@@ -34,10 +38,11 @@ type assembly struct {
 
 	// transfer is nil unless records are being copied. After a failure, the assembly holds no space, and only
 	// probes the sources at cursor. It copies again from the start once one of them can supply that key.
-	transfer   *incomingSnapshot
-	importer   RecordImporter
-	isProbing  bool
-	delayTicks int // Until the next attempt, or 0 during one.
+	transfer      *incomingSnapshot
+	importer      RecordImporter
+	importedBytes int // The size of the pages that importer has received.
+	isProbing     bool
+	delayTicks    int // Until the next attempt, or 0 during one.
 
 	sourceIDs    []uint64 // The replicas that may yet supply cursor, starting with the current one.
 	lastSourceID uint64   // The last peer that has supplied records.
@@ -108,7 +113,7 @@ func (r *replica) startCopy() {
 	r.logger.Info("assembling a checkpoint from the readable records of all replicas", "index", a.target.AppliedIndex)
 	r.incoming = &incomingSnapshot{space: w.host.allocateSpace()}
 	a.transfer, a.importer = r.incoming, r.getRecordFormat().NewImporter(w.config.Engine.Space(r.incoming.space))
-	a.cursor, a.delayTicks = []byte(recordsStart), 0
+	a.cursor, a.importedBytes, a.delayTicks = []byte(recordsStart), 0, 0
 	r.searchNonmemberSources()
 	r.requestFromAllSources()
 }
@@ -229,7 +234,7 @@ func (r *replica) handlePage(encoded []byte) {
 		r.requestFromNextSource()
 	case a.isProbing:
 		r.startCopy()
-	case !r.admitIncomingWrite(len(page.Records)):
+	case !r.admitIncomingWrite(len(page.Records), min(a.importedBytes, maxUnmeasuredImportBytes)):
 		r.logger.Warn("postponing an assembly for lack of disk space", "free_bytes", r.worker.config.GetDiskSpace().GetFreeBytes())
 		r.postponeAssembly()
 		r.transferToMostFreeSpace()
@@ -237,6 +242,7 @@ func (r *replica) handlePage(encoded []byte) {
 		if a.sourceIDs[0] != r.id {
 			a.lastSourceID = a.sourceIDs[0]
 		}
+		a.importedBytes += len(page.Records)
 		r.importRecords(slices.DeleteFunc(records, func(record keyValue) bool { return bytes.Compare(record.key, end) >= 0 }), end)
 	}
 }

@@ -104,8 +104,9 @@ func sumChunkSizes(chunks []*wire.SnapshotChunk) (size int) {
 
 // admitIncomingWrite reports whether r.incoming, a snapshot or an assembly, may write size more bytes. The disk must hold as much
 // of each concurrent one. The senders know neither of each other nor of the latest writes, and the abort of a transfer needs a flush.
-func (r *replica) admitIncomingWrite(size int) bool {
-	return diskspace.HasRoomFor(r.worker.config.GetDiskSpace(), int64(size)*maxSnapshotsPerNode) && r.tryClaimDiskSpace()
+// It must also hold the bufferedSize bytes that were admitted earlier and may not have reached it.
+func (r *replica) admitIncomingWrite(size, bufferedSize int) bool {
+	return diskspace.HasRoomFor(r.worker.config.GetDiskSpace(), int64(size)*maxSnapshotsPerNode+int64(bufferedSize)) && r.tryClaimDiskSpace()
 }
 
 // tryClaimDiskSpace reports whether r.incoming may continue. Snapshots that fit one by one can together exhaust the disk,

@@ -226,3 +226,21 @@ func TestOnlyOneAssemblyAtATimeUsesACriticalDisk(t *testing.T) {
 	}
 	c.waitUntilConverged()
 }
+
+// The free space stays constant, as it does while an importer collects a batch.
+func TestAssemblyCountsTheRecordsThatItsImporterBuffers(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes, threeNodes)
+	for range 10 {
+		c.write(1, 1000) // The records fill about 10 pages of 16 kB.
+	}
+	c.waitUntilConverged()
+	const freeBytes = 6<<20 + 100_000 // The margin of diskspace.HasRoomFor, and room for several pages, but not for all.
+	c.setFreeSpace(freeBytes, freeBytes, freeBytes)
+	c.damageAllReplicas(1)
+	c.waitUntil(time.Minute, func() bool {
+		return slices.ContainsFunc(threeNodes, func(id uint32) bool { return c.countWritingAssemblies(id) > 0 })
+	})
+	require.False(t, c.advanceUntil(30*time.Second, func() bool { return c.findLeader(1) != 0 }), "an assembly has exceeded the free space")
+	c.setFreeSpace(freeBytes, ampleFreeBytes, freeBytes)
+	c.waitUntil(time.Minute, func() bool { return c.findLeader(1) == 2 })
+}

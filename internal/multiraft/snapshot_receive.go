@@ -123,7 +123,7 @@ func (r *replica) writeReceivedChunks() {
 		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_CHUNK_WRITTEN)
 		return
 	}
-	if !r.admitIncomingWrite(sumChunkSizes(chunks)) {
+	if !r.admitIncomingWrite(sumChunkSizes(chunks), 0) {
 		r.abortIncomingSnapshot()
 		r.acknowledgeChunk(message, wire.SnapshotResult_SNAPSHOT_REFUSED)
 		return
