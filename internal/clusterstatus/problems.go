@@ -126,13 +126,15 @@ func (d diagnoser) diagnoseRivals(group *wire.GroupStatus) diagnosis {
 }
 
 // listElectors returns the nodes that an election of group may need: the voters of its latest replica, and the desired
-// nodes. It omits the live target of a move that has no data yet, which has lost no disk.
+// nodes. It omits the live target of a move that has no data yet, which has lost no disk, and removed nodes, which
+// never run again. A replica that has not applied the entries of a recovery still lists those as voters.
 func (d diagnoser) listElectors(group *wire.GroupStatus) []uint32 {
 	voterIDs := findLatestReplica(group).GetVoterNodeIds()
 	nodeIDs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(voterIDs, group.NodeIds))))
 	return slices.DeleteFunc(nodeIDs, func(nodeID uint32) bool {
 		isTarget := len(voterIDs) > 0 && !slices.Contains(voterIDs, nodeID) && d.isLive[nodeID] && findReplica(group, nodeID).GetLastIndex() == 0
-		return isTarget || placement.FindNode(d.clusterMap, nodeID) == nil // The report is newer than the map.
+		node := placement.FindNode(d.clusterMap, nodeID) // It is nil if the report is newer than the map.
+		return isTarget || node == nil || node.State == wire.NodeState_REMOVED
 	})
 }
 

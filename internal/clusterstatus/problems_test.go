@@ -59,3 +59,18 @@ func TestSingleVoterBesideARecoveringLearnerNeedsARecovery(t *testing.T) {
 	require.Contains(t, problem.Action, "rebuilt from an empty store without becoming ready")
 	require.NotContains(t, problem.Action, "wait for the election")
 }
+
+// Node 4 is a learner whose snapshot precedes the recovery that has retired the nodes 2 and 3. Node 1 has lost its store.
+func TestShardWithoutALeaderWaitsForNoRetiredNode(t *testing.T) {
+	clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}, {Address: "d:1"}}, 1)
+	clusterMap.Groups[0].NodeIds, clusterMap.Groups[1].NodeIds = []uint32{4}, []uint32{1, 4}
+	clusterMap.Nodes[1].State, clusterMap.Nodes[2].State = wire.NodeState_REMOVED, wire.NodeState_REMOVED
+	status := Assemble(clusterMap, []*wire.NodeReport{{NodeId: 1}, {NodeId: 4, Replicas: []*wire.ReplicaReport{
+		{Status: &wire.ReplicaStatus{ReplicaId: 4, Term: 1, LeaderNodeId: 4, Serving: true}},
+		{Status: &wire.ReplicaStatus{Group: 1, ReplicaId: 4, Recovering: true, LastIndex: 9, LastTerm: 2, VoterNodeIds: []uint32{1, 2, 3}}},
+	}}})
+	require.Equal(t, "shard 1: no leader; the replicas on a:1 have no data", status.Problems[0].Description)
+	for _, problem := range status.Problems {
+		require.NotRegexp(t, "[bc]:1", problem.Action)
+	}
+}
