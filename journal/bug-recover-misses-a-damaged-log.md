@@ -17,4 +17,4 @@ a restart refuses the whole log. If another node has no intact copy, the command
 
 **Tests.** `TestRecoverReportsNoSuccessBesideADamagedLogOfAnOnlyCopy`, which failed before, `TestRecoverAcceptsAnIntactCopyBesideADamagedLog` and `TestVerifyReportsDamageToAnOpenLog`.
 
-**Limits.** Pebble's manifest and the other small files of the engine are not read.
+**Limits.** Pebble's manifest was not read until [a later fix](bug-recover-trusts-an-unverified-copy.md).

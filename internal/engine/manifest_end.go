@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -141,6 +142,32 @@ func (p *Pebble) hasManifestAllDeletions() (bool, error) {
 	return hasMarker, err
 }
 
+// VerifyManifest implements Engine.
+func (p *Pebble) VerifyManifest() error {
+	err := p.verifyOpenManifest()
+	if err != nil { // Damage persists, unlike the absence of a marker or a manifest that a concurrent rotation has replaced.
+		err = p.verifyOpenManifest()
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// verifyOpenManifest includes the synced records beyond the marker, because the next storeManifestEnd makes an opening require them.
+func (p *Pebble) verifyOpenManifest() error {
+	current := p.manifestEnd.current.Load()
+	if _, err := p.verifyManifestEnd(); err != nil || current == nil {
+		return err
+	}
+	syncedSize := current.syncedSize.Load()
+	_, size, err := measureIntactRecords(p.config.fileSystem, p.config.fileSystem.PathJoin(p.config.Directory, current.name))
+	if err == nil && size < syncedSize {
+		return fmt.Errorf("%w: %s is intact up to offset %d, but is synced up to %d", ErrCorrupt, current.name, size, syncedSize)
+	}
+	return err
+}
+
 // verifyManifestEnd returns an ErrCorrupt if the current manifest lacks a record that is known to have been synced.
 func (p *Pebble) verifyManifestEnd() (hasMarker bool, err error) {
 	fileSystem, directory := p.config.fileSystem, p.config.Directory
@@ -173,7 +200,7 @@ func (p *Pebble) verifyManifestEnd() (hasMarker bool, err error) {
 
 // measureIntactRecords returns the number and the total size of the records that precede any damage in the manifest at path.
 func measureIntactRecords(fileSystem vfs.FS, path string) (recordCount int, size int64, err error) {
-	file, err := fileSystem.Open(path)
+	file, err := fileSystem.Open(path, durable.PageCacheEviction{})
 	if err != nil {
 		return 0, 0, err
 	}

@@ -35,6 +35,9 @@ func (m *Memory) Scrub() {
 	}
 }
 
+// VerifyManifest implements Engine. Memory has no manifest.
+func (m *Memory) VerifyManifest() error { return nil }
+
 // VerifySpace implements Engine. It ends before it returns.
 func (m *Memory) VerifySpace(id SpaceID) <-chan struct{} {
 	m.mutex.Lock()

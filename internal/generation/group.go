@@ -28,7 +28,9 @@ type GroupPlan struct {
 	HasReadableCopy bool
 	// ReadableNodeIDs holds the nodes of those voters.
 	ReadableNodeIDs []uint32
-	Source          Replica
+	// LaggingLearnerNodeIDs holds the nodes of the replicas that are no voters of the source, and lack a committed entry.
+	LaggingLearnerNodeIDs []uint32
+	Source                Replica
 	// Intact holds the replicas that are proven to have all that they have acknowledged.
 	Intact []Replica
 	// SnapshotRecipients holds the voters that lack an entry which the source has truncated.
@@ -53,6 +55,10 @@ func PlanGroup(replicas []Replica) GroupPlan {
 		if slices.Contains(plan.Source.Members, replica.ReplicaId) &&
 			clusterstatus.IsRolledBack(replica.ReplicaId, replica.HasUnfinishedRebuild, replica.Last, plan.Source.Replicated) {
 			plan.RolledBackNodeIDs = append(plan.RolledBackNodeIDs, keyspace.GetNodeID(replica.ReplicaId))
+		}
+		isVoter := slices.ContainsFunc(plan.Source.VoterSets, func(voters *wire.VoterSet) bool { return slices.Contains(voters.ReplicaIds, replica.ReplicaId) })
+		if !isVoter && lacksEntry(replica.ReplicaLog, committed) {
+			plan.LaggingLearnerNodeIDs = append(plan.LaggingLearnerNodeIDs, keyspace.GetNodeID(replica.ReplicaId))
 		}
 		if replica == plan.Source || slices.Contains(plan.Source.Members, replica.ReplicaId) && !lacksEntry(plan.Source.ReplicaLog, replica.Committed) {
 			plan.Restart.Voters = append(plan.Restart.Voters, replica.ReplicaId)

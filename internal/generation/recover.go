@@ -64,8 +64,8 @@ type Result struct {
 	RetiredNodes []*wire.Node
 	LossyShards  []keyspace.GroupID // They may have lost acknowledged writes.
 	Loss         *wire.LossReport   // nil unless the run has audited such shards.
-	// UnverifiedShards have fewer than three readable copies, and none is verified: the run is dry, or the nodes are of an earlier
-	// release or no longer have them. They may include the metadata group.
+	// UnverifiedShards have fewer than three readable copies, and none is verified: the run is dry, the nodes are of an earlier
+	// release, or the run ends with a VerificationError. They may include the metadata group.
 	UnverifiedShards []keyspace.GroupID
 }
 

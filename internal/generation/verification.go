@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
@@ -51,6 +52,12 @@ func (r *Run) verifyEarlierRecovery() {
 	}
 	r.plannedFromMap = r.newestMap
 	r.plan = r.planWithConfirmation(r.newestMap.Generation, nil)
+	// No seal makes a learner catch up here, so it may depend on the source for any part of the log. A voter has caught up
+	// before its promotion, and may appear to lag only because the inspections are not simultaneous.
+	for index := range r.plan.Groups {
+		group := &r.plan.Groups[index]
+		group.ReadableNodeIDs = slices.DeleteFunc(group.ReadableNodeIDs, func(nodeID uint32) bool { return slices.Contains(group.LaggingLearnerNodeIDs, nodeID) })
+	}
 	r.verifyCopies()
 }
 
@@ -92,7 +99,8 @@ func (r *Run) startVerificationRound() {
 // pollVerification asks node until it has no pending shard. Each answer postpones deadline.
 func (r *Run) pollVerification(node *wire.Node, shards []keyspace.GroupID, deadline time.Duration) {
 	v := r.verification
-	request := &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Verify{Verify: &wire.VerifyShardsRequest{RunId: v.runID, Shards: shards}}}
+	step := &wire.VerifyShardsRequest{RunId: v.runID, Shards: shards, ProcessId: r.inspections[node.Id].Report.ProcessId}
+	request := &wire.RecoveryRequest{Step: &wire.RecoveryRequest_Verify{Verify: step}}
 	r.config.Router.CallNode(node.Address, wrapRecoveryRequest(request), inspectionTimeout, func(response *wire.Response) {
 		if r.done == nil {
 			return
@@ -104,6 +112,10 @@ func (r *Run) pollVerification(node *wire.Node, shards []keyspace.GroupID, deadl
 			}
 		}
 		v.unprovenShards = subtractShards(v.unprovenShards, progress.GetIntactShards())
+		omittedShards := subtractShards(shards, slices.Concat(progress.GetPendingShards(), progress.GetIntactShards(), progress.GetDamagedShards()))
+		if response.Error == nil && len(omittedShards) > 0 {
+			v.firstErr = cmp.Or(v.firstErr, fmt.Errorf("node %d at %s has restarted empty, or its replica of %s has moved", node.Id, node.Address, clusterstatus.NameGroups(omittedShards)))
+		}
 		switch {
 		case len(progress.GetPendingShards()) > 0:
 			r.config.Loop.After(retryDelay, func() { r.pollVerification(node, progress.PendingShards, now+updateTimeout) })

@@ -201,3 +201,51 @@ func TestRecoverReportsAnOnlyCopyWhoseNodeStopsAnswering(t *testing.T) {
 	require.ErrorAs(t, run.err, &failure)
 	require.Equal(t, []keyspace.GroupID{keyspace.MetadataGroup, 1}, failure.UnverifiedShards)
 }
+
+func TestRecoverReportsNoSuccessAfterARestartDuringTheVerification(t *testing.T) {
+	for name, restart := range map[string]func(*cluster){
+		"same store":  func(c *cluster) { c.restartNode(1) },
+		"empty store": func(c *cluster) { c.startEmptyNode(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithDeadNode(t)
+			c.stopNode(2)
+			isVerifying := false
+			c.dropsRequest = func(request *wire.Request) bool {
+				isVerification := request.GetAdmin().GetRecovery().GetVerify() != nil
+				isVerifying = isVerifying || isVerification
+				return isVerification
+			}
+			run := c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3)
+			c.waitUntil(time.Millisecond, func() bool { return isVerifying })
+			restart(c)
+			c.dropsRequest = nil
+			c.scheduler.Advance(3 * time.Minute)
+			var failure *generation.VerificationError
+			require.ErrorAs(t, run.err, &failure)
+			require.Equal(t, []keyspace.GroupID{keyspace.MetadataGroup, 1}, failure.UnverifiedShards)
+			require.ErrorContains(t, failure.Cause, "restarted")
+		})
+	}
+}
+
+func TestRepeatedRecoverCountsNoLaggingLearnerAsACopy(t *testing.T) {
+	c := startClusterWithDeadNode(t)
+	c.stopNode(2)
+	c.getNode(1).log.DamageUnreadRecord()
+	c.requireDamageReport(c.startRecovery(generation.Config{AcceptsDataLoss: true}, 2, 3), keyspace.MetadataGroup, 1)
+
+	c.dropsRaftMessage = func(message *wire.RaftMessage) bool { return message.Group == 1 && len(message.Entries) > 0 }
+	c.startEmptyNode(4, 1)
+	c.waitForStatus(func(status *wire.ClusterStatus) bool {
+		return len(status.Shards[0].Replicas) == 2 && status.Shards[0].Replicas[1].LastIndex > 0
+	})
+	c.writeValue("new")
+	c.requireDamageReport(c.startRecovery(generation.Config{}), 1)
+
+	c.dropsRaftMessage = nil
+	c.waitForStatus(func(status *wire.ClusterStatus) bool { return len(status.Shards[0].Replicas[1].VoterNodeIds) == 2 })
+	result, err := c.finishRecovery(c.startRecovery(generation.Config{}))
+	require.NoError(t, err)
+	require.Empty(t, result.UnverifiedShards)
+}

@@ -22,8 +22,8 @@ type recoveryParticipant struct {
 	frozenLogs []*wire.ReplicaLog
 	// watchedRuns holds, by run ID, the runs that this node may have to take over.
 	watchedRuns map[uint64]*watchedRun
-	// logVerifications is indexed by VerifyShardsRequest.RunId.
-	logVerifications map[uint64]*logVerification
+	// storeVerifications is indexed by VerifyShardsRequest.RunId.
+	storeVerifications map[uint64]*storeVerification
 }
 
 func (p *recoveryParticipant) refuseRun(promise *wire.GenerationPromise) {

@@ -738,9 +738,11 @@ func (*RecoveryUpdate_SkipShards) isRecoveryUpdate_Change() {}
 
 // VerifyShardsRequest makes a node read all tables of its replicas of shards, once per run_id. It is answered at once with the progress.
 type VerifyShardsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunId  uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The process that the run has inspected. Any other refuses, because it may have another store.
+	ProcessId     uint64 `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,13 @@ func (x *VerifyShardsRequest) GetShards() []uint32 {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *VerifyShardsRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 // VerifyShardsResponse omits the shards of which the node has no data.
@@ -1154,10 +1163,12 @@ const file_wire_generation_proto_rawDesc = "" +
 	"\x10add_lossy_shards\x18\x05 \x01(\v2\x17.primakv.wire.ShardListH\x00R\x0eaddLossyShards\x12:\n" +
 	"\vskip_shards\x18\x06 \x01(\v2\x17.primakv.wire.ShardListH\x00R\n" +
 	"skipShardsB\b\n" +
-	"\x06change\"D\n" +
+	"\x06change\"c\n" +
 	"\x13VerifyShardsRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x89\x01\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessId\"\x89\x01\n" +
 	"\x14VerifyShardsResponse\x12%\n" +
 	"\x0epending_shards\x18\x01 \x03(\rR\rpendingShards\x12#\n" +
 	"\rintact_shards\x18\x02 \x03(\rR\fintactShards\x12%\n" +
