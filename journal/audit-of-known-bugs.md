@@ -6,7 +6,7 @@ These limits were reproduced, and are now expected failures. No fix was attempte
 
 | limit | test |
 | --- | --- |
-| [`recover` does not read the engine's manifest](bug-recover-misses-a-damaged-log.md) | `TestRecoverReportsNoSuccessBesideADamagedEngineManifest` |
+| [`recover` does not read the engine's manifest](bug-recover-misses-a-damaged-log.md) | `TestRecoverReportsNoSuccessBesideADamagedEngineManifest`, [since fixed](bug-recover-trusts-an-unverified-copy.md) |
 | [`DeleteIf` trusts a stale entry in another `Txn`](bug-stale-entry-deletes-a-new-job.md) | `TestDeleteIfOfAStaleEntryKeepsTheNewJobInAnotherTxn` |
 | [A release without its token in the revocation list](queue-revocation-list.md) | `TestReleaseUncountsAClaimThatNoRevocationListHas` |
 | [A loss report beside an old copy](bug-partial-transactions-go-unlisted.md) | `TestPartialTxnIsListedBesideAnOldCopy` |

@@ -9,10 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/localcluster"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
-// See journal/bug-recover-misses-a-damaged-log.md.
+// See journal/bug-recover-trusts-an-unverified-copy.md.
 func TestRecoverReportsNoSuccessBesideADamagedEngineManifest(t *testing.T) {
 	t.Parallel()
 	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 3, ShardCount: 2})
@@ -32,13 +31,11 @@ func TestRecoverReportsNoSuccessBesideADamagedEngineManifest(t *testing.T) {
 		require.NoError(t, errors.Join(err, file.Close()))
 	}
 	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
-	var violation error
-	if cli.run("recover", "--lost", "2,3", "--accept-data-loss").exitCode == 0 {
-		violation = errors.New("recover has succeeded, although the only copy does not survive a restart")
-	}
+	result := cli.run("recover", "--lost", "2,3", "--accept-data-loss")
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "has a damaged table, log or manifest")
 
 	require.NoError(t, cluster.Kill(0))
 	require.NoError(t, cluster.Restart(0))
 	waitUntil(t, "node 1 has moved its store aside", func() bool { return len(listPaths("damaged-*")) > 0 })
-	knownbug.Expect(t, violation)
 }
