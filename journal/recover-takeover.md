@@ -2,7 +2,7 @@
 
 | option | verdict |
 | --- | --- |
-| The command handles its signals, and cleans up. | It misses `kill -9`, a lost terminal machine and a broken network. |
+| The command handles its signals, and cleans up. | It misses `kill -9`, a lost terminal machine and a broken network. It was [added later](bug-interrupted-recover-stays-frozen-beside-a-hung-disk.md) for the freeze. |
 | A promise expires. | Unsafe: the node would continue a generation that another survivor has left. |
 | A node repeats the command with its flags. | An operator who interrupts `--accept-data-loss` may have changed their mind, and the nodes in `--lost` may have returned. |
 | A node undoes the run if it can, and otherwise runs a `recover` without flags. | Chosen. |

@@ -26,7 +26,7 @@ func (c *Client) Recover(ctx context.Context, config generation.Config) (result 
 			close(done)
 		})
 	})
-	defer context.AfterFunc(ctx, func() { config.Loop.Post(func() { run.Cancel(context.Cause(ctx)) }) })()
+	defer context.AfterFunc(ctx, func() { config.Loop.Post(func() { run.Interrupt(context.Cause(ctx)) }) })()
 	<-done
 	return result, err
 }

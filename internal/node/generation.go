@@ -55,7 +55,7 @@ func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
 	case request.GetRevoke() != nil:
 		n.participant.refuseRun(request.GetRevoke())
 		n.participant.postponeTakeover(request.GetRevoke())
-		n.inspect(host, replyWith)
+		n.describeWithoutLogs(host, replyWith)
 	case request.GetWithdraw() != nil:
 		n.handleWithdraw(call, host, request.GetWithdraw())
 	case request.GetStart().GetPromise() != nil:

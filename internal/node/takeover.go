@@ -8,6 +8,7 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/generation"
+	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -62,6 +63,14 @@ func (p *recoveryParticipant) postponeTakeover(promise *wire.GenerationPromise) 
 	if run := p.watchedRuns[promise.RunId]; run != nil {
 		run.silence = 0
 	}
+}
+
+// describeWithoutLogs answers a revocation. The logs of a frozen node wait for its disk, which may hang, and a takeover decides
+// from the map, the promises and the process ID alone.
+func (n *Node) describeWithoutLogs(host *multiraft.Host, done func(*wire.NodeInspection)) {
+	n.collectReport(host, func(report *wire.NodeReport) {
+		done(&wire.NodeInspection{Report: report, ClusterMap: n.identity.record.ClusterMap, Promises: n.identity.record.Promises})
+	})
 }
 
 func (n *Node) scheduleRunCheck(run *watchedRun) {
