@@ -6,13 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/generation"
-	"github.com/primakv/primakv/internal/health"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/multiraft"
-	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -31,6 +28,7 @@ type reporter struct {
 	isSending         bool
 	durableMapVersion uint64 // A lower bound for the map in the stored identity.
 	replicaSizes      replicaSizes
+	readiness         readinessTracker
 }
 
 func (n *Node) reportSoon() {
@@ -82,7 +80,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 		}
 		slices.SortFunc(report.Replicas, func(a, b *wire.ReplicaReport) int { return cmp.Compare(a.Status.Group, b.Status.Group) })
 		n.status.Store(&Status{
-			Report: report, CollectedAt: time.Now(), IsReady: isReady(n.ClusterMap(), report), GroupCount: len(n.ClusterMap().Groups),
+			Report: report, CollectedAt: time.Now(), IsReady: n.reporter.readiness.evaluateReport(n.ClusterMap(), report), GroupCount: len(n.ClusterMap().Groups),
 			IsRestoreIncomplete: n.isRestoreIncomplete.Load(),
 		})
 		done(report)
@@ -113,19 +111,6 @@ func (n *Node) getReportedMapVersion() uint64 {
 		return n.reporter.durableMapVersion
 	}
 	return clusterMap.Version
-}
-
-func isReady(clusterMap *wire.ClusterMap, report *wire.NodeReport) bool {
-	isConfirmed := make(map[keyspace.GroupID]bool, len(report.Replicas))
-	for _, replica := range report.Replicas {
-		isConfirmed[replica.Status.Group] = clusterstatus.IsConfirmedVoter(replica.Status)
-	}
-	for group, assigned := range clusterMap.Groups {
-		if slices.Contains(assigned.NodeIds, report.NodeId) && !isConfirmed[keyspace.GroupID(group)] {
-			return false
-		}
-	}
-	return placement.FindNode(clusterMap, report.NodeId).GetState() != wire.NodeState_REMOVED && !health.IsStalled(report.Health)
 }
 
 // sendReport sends report unless one is in flight, in which case the latest follows that one.

@@ -13,7 +13,8 @@ func TestNodeWithALearnerIsNotReady(t *testing.T) {
 	clusterMap := &wire.ClusterMap{Nodes: []*wire.Node{{Id: 1}, {Id: 2}, {Id: 3}}, Groups: []*wire.Placement{{NodeIds: []uint32{1, 2, 3}}}}
 	status := &wire.ReplicaStatus{ReplicaId: 1, LeaderNodeId: 2, Role: wire.ReplicaRole_ROLE_LEARNER, VoterNodeIds: []uint32{2, 3}}
 	report := &wire.NodeReport{NodeId: 1, Replicas: []*wire.ReplicaReport{{Status: status}}}
-	require.False(t, isReady(clusterMap, report))
+	var tracker readinessTracker
+	require.False(t, tracker.evaluateReport(clusterMap, report))
 	status.Role, status.VoterNodeIds = wire.ReplicaRole_ROLE_FOLLOWER, []uint32{1, 2, 3}
-	require.True(t, isReady(clusterMap, report))
+	require.True(t, tracker.evaluateReport(clusterMap, report))
 }
