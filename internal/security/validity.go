@@ -3,6 +3,7 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"time"
 
@@ -38,4 +39,20 @@ func verifyOwnCertificate(config *tls.Config) error {
 		return err
 	}
 	return verifyChain(*pair, options)
+}
+
+// FindPastExpiry returns the expiry of the leaf of pair, of an intermediate CA or of its CA in roots, if that makes pair invalid at now.
+func FindPastExpiry(pair tls.Certificate, roots *x509.CertPool, now time.Time) (time.Time, bool) {
+	if len(pair.Certificate) == 0 {
+		return time.Time{}, false
+	}
+	var err error
+	if pair.Leaf, err = x509.ParseCertificate(pair.Certificate[0]); err == nil {
+		err = verifyChain(pair, x509.VerifyOptions{Roots: roots, CurrentTime: now})
+	}
+	invalid, ok := errors.AsType[x509.CertificateInvalidError](err)
+	if !ok || invalid.Reason != x509.Expired || !now.After(invalid.Cert.NotAfter) {
+		return time.Time{}, false
+	}
+	return invalid.Cert.NotAfter, true
 }

@@ -54,7 +54,12 @@ func TestValidityCheckFailsOnceCertificateOrCAExpires(t *testing.T) {
 			require.NoError(t, err)
 			checkValidity := NewValidityCheck(tlsConfig)
 			require.NoError(t, checkValidity(), name)
+			_, hasExpired := FindPastExpiry(tlsConfig.Certificates[0], tlsConfig.RootCAs, time.Now())
+			require.False(t, hasExpired, name)
 			time.Sleep(2 * time.Hour)
+			expiry, hasExpired := FindPastExpiry(tlsConfig.Certificates[0], tlsConfig.RootCAs, time.Now())
+			require.True(t, hasExpired, name)
+			require.Equal(t, time.Hour, time.Since(expiry), name)
 			require.ErrorContains(t, checkValidity(), "expired", name)
 		})
 	}

@@ -41,3 +41,36 @@ func TestCertificateRefusalIsPermanentOnlyIfBothClocksAgreeAndNoReloadIsPossible
 		require.Equal(t, testCase.isPermanent, errors.Is(err, rpc.ErrCertificateExpired), name)
 	}
 }
+
+func TestRefusalOfAnExpiredNodeIsPermanentOnlyIfTheClientHasExpiredToo(t *testing.T) {
+	serverTLS, byRole := createTLSConfigs(t)
+	address := startServer(t, serverTLS, "", echoKeys).address
+	// The handshake fails as after the expiry of the CA, before the node has seen the client's certificate.
+	afterExpiry := time.Now().AddDate(20, 0, 0)
+	clientTLS := byRole[security.RoleClient]
+	clientTLS.Time = func() time.Time { return afterExpiry }
+	client := startClient(t, clientTLS, nil)
+	client.SendRequest(address, newRead(1, nil))
+	cause := receive(t, client.disconnects)
+	require.ErrorContains(t, cause, "certificate has expired")
+	require.NotErrorIs(t, cause, rpc.ErrCertificateExpired)
+	require.ErrorIs(t, classifyCertificateRefusal(cause, clientTLS, afterExpiry), rpc.ErrCertificateExpired)
+}
+
+func TestDialedConnectionEndsWithTheCertificateOfItsNode(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, security.CreateCA(directory))
+	require.NoError(t, security.CreateCertificate(security.CertificateConfig{CADirectory: directory, Role: security.RoleClient}))
+	clientTLS, err := security.LoadRoleConfig(directory, security.RoleClient)
+	require.NoError(t, err)
+	require.NoError(t, security.CreateCertificate(security.CertificateConfig{
+		CADirectory: directory, Role: security.RoleNode, Hosts: []string{"127.0.0.1"}, Lifetime: 6 * time.Second,
+	}))
+	serverTLS, err := security.LoadServerConfig(directory)
+	require.NoError(t, err)
+	client := startClient(t, clientTLS, nil)
+	client.call(t, startServer(t, serverTLS, "", echoKeys).address, newRead(1, nil))
+	require.ErrorIs(t, receive(t, client.disconnects), errPeerCertificateExpired)
+	require.False(t, time.Now().Before(serverTLS.Certificates[0].Leaf.NotAfter.Add(-time.Second)))
+}

@@ -3,7 +3,6 @@ package server
 import (
 	"bufio"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net/http"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/security"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // See journal/bug-connection-outlives-its-certificate.md.
@@ -48,9 +46,5 @@ func TestConnectionEndsWithItsNodeCertificate(t *testing.T) {
 	}
 	require.NoError(t, requestHealth())
 	time.Sleep(time.Until(peerConfig.Certificates[0].Leaf.NotAfter.Add(2 * time.Second)))
-	var violation error
-	if requestHealth() == nil {
-		violation = errors.New("the connection serves requests 2 s after the expiry of its certificate")
-	}
-	knownbug.Expect(t, violation)
+	require.Error(t, requestHealth(), "the connection serves requests 2 s after the expiry of its certificate")
 }
