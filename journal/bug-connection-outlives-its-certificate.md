@@ -6,7 +6,9 @@
 
 **Fix.** A node closes the connection of a `client` or `admin` certificate when any certificate of its chain expires.
 
-**Not changed.** Connections between nodes stay. A node with an expired certificate blocks itself, and `status` learns that only through them.
-Closing them would also end all of a renewed node's connections at the old expiry. So an open connection of a stolen node key still outlasts it.
+**Nodes.** The first fix left their connections open, so that `status` could relay the report of an expired node. A stolen node key therefore outlasted its certificate. Now both sides of every connection close it at the expiry of the other's chain.
 
-**Test.** `TestConnectionEndsWithItsClientCertificate`.
+**Cost.** The connections from before a renewal reconnect once, at the old expiry. `status` shows an expired node as down, with the handshake's error, unless its connections have an earlier certificate that is still valid.
+With three real nodes whose certificates expired together, two of them renewed, none of 145 puts failed or took 500 ms, and a watch printed all. The third was healthy 6 s after its SIGHUP.
+
+**Tests.** `TestConnectionEndsWithItsClientCertificate`, `TestConnectionEndsWithItsNodeCertificate`, `TestDialedConnectionEndsWithTheCertificateOfItsNode`.

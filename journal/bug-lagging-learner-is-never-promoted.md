@@ -5,5 +5,12 @@
 - Fix: a promotion uses the lag that `status` and `/readyz` use, at most 2 s (`isKeepingUp`). The peer must still be trusted, responsive, undamaged and not stopping. `stableTicks` keeps the strict meaning, because `RecordReplication` takes it as proof that every member has an entry.
 - The same mistake elsewhere: a stopping node was not demoted beside such a voter, which did not count as working.
 - Cost: a new voter may be up to 2 s behind. If a move then removes a near voter, commits wait for that backlog once.
-- Limit: a node that lags by over 2 s throughout stays a learner, and `status` lists it as lagging.
 - Tests, which failed before at round trips of 250 ms and 1 s, and with syncs of 125 and 500 ms: `TestDemotedReplicaWithAConstantLagIsPromotedUnderLoad`, `TestMoveToANodeWithAConstantLagEndsUnderLoad`, `TestStoppingNodeIsDemotedBesideAVoterWithAConstantLag`. `TestDemotedReplicaWithAHungDiskIsNotPromotedByANewLeader` guards the other direction.
+
+## A lag above 2 s
+
+- An audit of the known bugs turned this limit of the first fix into `TestDemotedReplicaThatLagsByOverTwoSecondsIsPromotedUnderLoad`, which failed.
+- Cause: a voter keeps its vote at such a lag, but a demoted one could not regain it.
+- Fix: a demoted replica is also promoted once it no longer catches up: two consecutive rounds exceed 2 s, and the second is not shorter (`hasSteadyLag`). The number of voters must be even, so the majority does not grow. `status` and `/readyz` still report the lag.
+- Cost: the rejoin of another voter then needs the lagging one, as if that had never been demoted.
+- Limit: at rounds above 10 s, which `status` reports as stalled, that cost is minutes, so the replica stays a learner (`TestDemotedReplicaThatLagsByOverTenSecondsIsPromotedUnderLoad`). A new learner of a move still needs a lag of at most 2 s.

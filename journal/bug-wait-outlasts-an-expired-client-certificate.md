@@ -13,4 +13,8 @@ Two conditions keep every temporary case waiting:
 **Tests.** `TestWaitsEndAtTheExpiryOfACertificateThatCannotBeReloaded` waited until its timeout of 90 s before. It also checks that a reloading client continues.
 `TestCertificateRefusalIsPermanentOnlyIfBothClocksAgreeAndNoReloadIsPossible` covers the clocks.
 
-**Limits, by reading.** If the CA or an intermediate certificate expires, a wait still continues. A program whose `GetClientCertificate` never renews waits too.
+**The CA.** At its expiry the client refuses the node first, and gets no alert, so the wait still continued. That refusal is now permanent too if the client's own chain has expired, through its leaf, an intermediate CA or the CA.
+Only the client's clock is available then: one that is ahead of both chains ends a wait with that error, if the client has no connection. On a real node with a CA of 12 s, `primakv watch` exited with 4 after 18 s.
+`TestRefusalOfAnExpiredNodeIsPermanentOnlyIfTheClientHasExpiredToo` uses a real handshake.
+
+**Limit, by reading.** A program whose `GetClientCertificate` never renews waits too.
