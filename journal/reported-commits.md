@@ -24,6 +24,8 @@ If a shard is lossless only by `--confirm-current`, and its source lacks the ent
 
 The first timeout was 3 s. On five processes, the metadata group took up to 2.6 s to elect a leader after three of its voters had started, which left no margin.
 
+A leader that lacks the entry [adopts its term](bug-obsolete-reported-commit.md).
+
 ## Evidence
 
 - `TestTwoLostDisksDoNotResumeBelowAReportedCommit` and `TestShardResumesWhenADiskWithItsReportedCommitReturns` failed before. `TestRestartedShardElectsALeaderWithoutTheMetadataGroup` checks the timeout.

@@ -158,13 +158,18 @@ func (r *replica) getProgress(id uint64) (result tracker.Progress) {
 }
 
 // stepDown ends the leadership. Raft does that only for a message of a later term.
-func (r *replica) stepDown() {
-	r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE, From: r.id, To: r.id, Term: r.store.term + 1}))
+func (r *replica) stepDown() { r.stepDownToTerm(r.store.term + 1) }
+
+func (r *replica) stepDownToTerm(term uint64) {
+	r.step(decodeMessage(&wire.RaftMessage{Type: wire.RaftMessageType_RAFT_HEARTBEAT_RESPONSE, From: r.id, To: r.id, Term: term}))
 }
 
 func (r *replica) tickLeader() {
 	if !r.recovery.IsTrusted() || r.recovery.GetFence().Term > r.store.term {
 		r.stepDown() // A fence of a later term blocks rejoins, and may have ended the trust.
+		return
+	}
+	if r.stepDownIfBehindReportedCommit() {
 		return
 	}
 	l := r.leadership

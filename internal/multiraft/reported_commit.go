@@ -69,6 +69,20 @@ func (r *replica) getReportedCommit() recovery.Position {
 	return recovery.Position{}
 }
 
+// stepDownIfBehindReportedCommit reports whether the leader lacks the reported commit, and has therefore adopted at least its term.
+// A deposed leader would adopt that term from any peer, and no evidence is erased. Any other such leader was elected on old disks without
+// the evidence. The entries of its successor follow the lost commit, which would otherwise stop the shard at a later restart.
+func (r *replica) stepDownIfBehindReportedCommit() bool {
+	commit := r.getReportedCommit()
+	if !(recovery.Position{Term: r.store.term, Index: r.store.lastIndex()}).IsBefore(commit) {
+		return false
+	}
+	r.logger.Warn("stepping down: the log lacks a reported commit, so this leader is deposed or the shard has resumed on old disks",
+		"term", r.store.term, "commit_term", commit.Term, "commit_index", commit.Index)
+	r.stepDownToTerm(max(r.store.term+1, commit.Term))
+	return true
+}
+
 // refusesLog reports whether a candidate whose log ends at last gets no pre-vote of this replica, and so no vote that counts.
 func (r *replica) refusesLog(last recovery.Position) bool {
 	return !r.recovery.IsTrusted() && last.IsBefore(r.getReportedCommit())

@@ -125,3 +125,45 @@ func TestRestartedShardElectsALeaderWithoutTheMetadataGroup(t *testing.T) {
 		})
 	})
 }
+
+// The shard resumes on two old copies, in a term below that of its reported commit, while the metadata group has no leader.
+func TestObsoleteReportedCommitDoesNotStopALaterRestart(t *testing.T) {
+	const nodeCount = 5
+	c := startCluster(t, nodeCount, 1, Config{})
+	lagging, second, third := c.listShardMembers()
+	c.writeValue("old")
+	c.scheduler.Advance(time.Second)
+	copies := map[int]*process{second: c.copyDisk(second), third: c.copyDisk(third)}
+	c.stopNode(lagging)
+	for range 4 {
+		c.scheduler.Advance(5 * time.Second)
+		c.restartNode(int(c.waitForStatus(func(status *wire.ClusterStatus) bool { return status.Shards[0].LeaderNodeId != 0 }).Shards[0].LeaderNodeId))
+		c.writeValue("new")
+	}
+	c.scheduler.Advance(reportDelay)
+	for number := 1; number <= nodeCount; number++ {
+		if number != lagging {
+			c.stopNode(number)
+		}
+	}
+	c.restartNode(lagging)
+	for _, number := range []int{second, third} {
+		require.NoError(t, c.startNode(number, copies[number]))
+	}
+	c.scheduler.Advance(reportedCommitsTimeout + 5*time.Second)
+	for number := 1; number <= nodeCount; number++ {
+		if number != lagging && copies[number] == nil {
+			c.restartNode(number)
+		}
+	}
+	c.waitUntilReady()
+	require.Equal(t, "old", c.readValue())
+	c.scheduler.Advance(reportDelay)
+	c.writeValue("resumed")
+
+	for number := 1; number <= nodeCount; number++ {
+		c.restartNode(number)
+	}
+	c.waitUntilReady()
+	require.Equal(t, "resumed", c.readValue())
+}
