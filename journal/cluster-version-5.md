@@ -23,7 +23,7 @@ These later changes are not gated either. A reviewer (a model) checked them by r
 | the durable end in `EXTENT-1`, the commit marker, the cluster marker | The old release opens none of these files. The first two stay lower bounds while it only appends. The commit marker [does not](bug-commit-marker-outlasts-an-undone-upgrade.md) if all directories are restored under it. |
 | `stored_bytes` in reports and the status; `ReplicaStatus.replicated_term`, `replicated_index`, `member_replica_ids`; `has_unfinished_rebuild` | They are only sent. An old node leaves them empty. |
 | `VerifyShardsRequest` | `recover` does not send it to an old node, and names that node's shards as unchecked. Its author ran that on real processes. |
-| `ReplicaStatus.commit_term`, `ReportResponse.missing_commits`, `ReplicaLog.reported_commit` | They are only sent. An old node neither reports a commit nor withholds a pre-vote, and the response of an old metadata leader ends the wait. |
+| `ReplicaStatus.commit_term` and `pre_vote_hold_ns`, `ReportResponse.missing_commits`, `ReplicaLog.reported_commit`, `NodeInspection.commits` | They are only sent. An old node neither reports a commit nor withholds a pre-vote, and the response of an old metadata leader ends the wait. |
 | the cancellation of a pending version | It clears a field that the old release has. |
 
 `NodeIdentity.watched_runs`, `FreezeRequest.takeover_count`, `MetadataState.commits` and `ReplicaState.term_ends` are gated.

@@ -12,7 +12,7 @@ An untrusted replica grants no pre-vote, not even its own, to a log that ends be
 Raft elects only logs with every committed entry, so within the fault model the rule refuses no candidate that could have won. The terms of a new generation exceed every earlier entry,
 so an accepted loss needs no reset. The evidence is in the data directories and in memory, so it cannot outlast a restore of all directories, as the commit marker does.
 
-If a shard is lossless only by `--confirm-current`, and its source lacks the entry, `recover` ignores those confirmations for all shards, as after a proof by the audit.
+If a shard is lossless only by `--confirm-current`, and its source lacks the entry, `recover` ignores those confirmations for all shards, as after a proof by the audit. It also reads the [surviving metadata replicas](bug-recover-ignores-stored-commits.md).
 
 | rejected, by reasoning | why |
 | --- | --- |
@@ -36,11 +36,15 @@ A leader that lacks the entry [adopts its term](bug-obsolete-reported-commit.md)
 ## Cost
 
 With more than three nodes, an election of restarted replicas follows a report. On five processes of a shared machine, the first scan of 16 shards after a restart of all nodes took 0.4 to 1.8 s, and 0.4 to 1.7 s before (10 runs each).
-Without a metadata leader, such an election waits for 10 s, and a `recover` in that time needs confirmations. The metadata log grows by about 12 bytes per shard and second.
+Without a metadata leader, such an election waits for 10 s, and [so does `recover`](bug-recover-refuses-during-held-pre-votes.md). The metadata log grows by about 12 bytes per shard and second.
 
-## Limits, by reasoning
+## Limits
+
+The growth and the missing metadata leader were observed. The others follow by reasoning.
 
 - With three nodes, the metadata group is on the same disks.
+- Copies from before the cluster had four nodes skip the wait, and may form the metadata group in its old configuration. An independent tester (a model) found that on five processes.
+  Their map names no other node to ask, so it stays open (`TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites`).
 - A copy that lacks only the last 2 s may have every reported entry.
 - The metadata group may have no leader for 10 s after the start of the last voter, or may have lost the entry with the same disks. Before the finalization, a change of its leader loses the entries.
 - `status` still offers `--confirm-current`, which `recover` then refuses.

@@ -72,11 +72,6 @@ func PlanGroup(replicas []Replica) GroupPlan {
 	return plan
 }
 
-// lacksReportedCommit reports whether an intact replica knows of a committed entry beyond the log of the source.
-func (p GroupPlan) lacksReportedCommit() bool {
-	return slices.ContainsFunc(p.Intact, func(replica Replica) bool { return comparePositions(p.Source.Last, replica.ReportedCommit) < 0 })
-}
-
 // needsSnapshot reports whether the voters have no majority until the source has sent a snapshot.
 func (p GroupPlan) needsSnapshot() bool {
 	return 2*len(p.SnapshotRecipients) >= len(p.Restart.Voters)

@@ -147,11 +147,12 @@ func (r *Run) checkPlan() {
 		return
 	}
 	generation := max(r.findLatestGeneration()+1, uint64(max(r.config.Time.UnixMilli(), 0))*generationsPerSecond/1000)
+	var refusal *DataLossError
 	switch plan, err := r.makePlan(generation); {
 	case generation > keyspace.MaxGeneration:
 		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
-	case errors.As(err, new(*DataLossError)) && !r.hasInspectedTwice:
-		r.inspectAgain()
+	case errors.As(err, &refusal) && !r.hasInspectedTwice:
+		r.config.Loop.After(r.getElectionWait(refusal, generation), func() { r.continueWith(r.inspectAgain)(nil) })
 	case err != nil:
 		r.finish(err)
 	case r.config.IsDryRun:
@@ -180,12 +181,13 @@ func (r *Run) inspectAgain() {
 		}
 		for _, node := range survivors {
 			copyPositions(r.inspections[node.Id].GetLogs(), inspections[node.Id].GetLogs())
+			r.inspections[node.Id].Commits = inspections[node.Id].Commits
 		}
 		r.checkPlan()
 	}))
 }
 
-// copyPositions gives each of logs the committed and the replicated position of its earlier description, if it has one.
+// copyPositions gives each of logs the committed, the replicated and the reported position of its earlier description, if it has one.
 func copyPositions(logs, earlierLogs []*wire.ReplicaLog) {
 	for _, log := range logs {
 		index := slices.IndexFunc(earlierLogs, func(earlier *wire.ReplicaLog) bool {
@@ -193,6 +195,7 @@ func copyPositions(logs, earlierLogs []*wire.ReplicaLog) {
 		})
 		if index >= 0 {
 			log.Committed, log.Replicated = earlierLogs[index].Committed, earlierLogs[index].Replicated
+			log.ReportedCommit = earlierLogs[index].ReportedCommit
 		}
 	}
 }

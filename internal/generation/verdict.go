@@ -41,7 +41,7 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 func (r *Run) listNodesBehindReportedCommits(generation uint64) (nodeIDs []uint32) {
 	unconfirmed, confirmed := r.planWithConfirmation(generation, nil), r.planWithConfirmation(generation, r.confirmedNodeIDs)
 	for _, shard := range subtractShards(unconfirmed.ClusterMap.PendingRecovery.LossyShards, confirmed.ClusterMap.PendingRecovery.LossyShards) {
-		if confirmed.Groups[shard].lacksReportedCommit() {
+		if r.lacksReportedCommit(confirmed.Groups[shard]) {
 			nodeIDs = append(nodeIDs, listAddedNodeIDs(unconfirmed.Groups[shard], confirmed.Groups[shard])...)
 		}
 	}

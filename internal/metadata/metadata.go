@@ -46,6 +46,8 @@ type Config struct {
 	OnClusterMap func(*wire.ClusterMap)
 	// OnRestoreState, unless it is nil, receives from a leader whether a restore is unfinished.
 	OnRestoreState func(isIncomplete bool)
+	// OnShardCommits, unless it is nil, receives each committed MetadataState.Commits.
+	OnShardCommits func(*wire.ShardCommits)
 	// ProbeNode tells an unresponsive node that the cluster exists, in case it has lost its disk.
 	ProbeNode func(address string)
 	// GetVersionMismatch is that of transport.Pool. It may be nil.
@@ -88,7 +90,9 @@ func (g *Group) Apply(data []byte, _ bool) {
 		g.state.Losses = update.Losses
 	}
 	if update.Commits != nil {
-		g.state.Commits = update.Commits
+		if g.state.Commits = update.Commits; g.config.OnShardCommits != nil {
+			g.config.OnShardCommits(update.Commits)
+		}
 	}
 	if update.Downtimes != nil {
 		g.state.Downtimes = update.Downtimes

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/recovery"
@@ -30,7 +31,7 @@ func (h *Host) SetReportedCommits(commits []*wire.ShardCommit) {
 // awaitReportedCommits must precede the start of the stored replicas, which could otherwise elect a leader before the first response.
 func (w *worker) awaitReportedCommits() {
 	if timeout := w.config.ReportedCommitsTimeout; timeout > 0 {
-		w.isAwaitingReportedCommits = true
+		w.isAwaitingReportedCommits, w.reportedCommitsDeadline = true, w.loop.Now()+timeout
 		w.loop.After(timeout, w.releasePreVotes)
 	}
 }
@@ -59,6 +60,14 @@ func (w *worker) releasePreVotes() {
 func (r *replica) awaitsReportedCommit() bool {
 	return r.worker.isAwaitingReportedCommits && r.group != keyspace.MetadataGroup && !r.recovery.IsTrusted() &&
 		len(r.worker.topology.replicaCounts) > len(r.getDesiredNodes())
+}
+
+// getPreVoteHold returns ReplicaStatus.PreVoteHoldNs. A frozen replica takes part in no election, with or without the hold.
+func (r *replica) getPreVoteHold() time.Duration {
+	if !r.awaitsReportedCommit() || r.worker.isFrozen {
+		return 0
+	}
+	return max(r.worker.reportedCommitsDeadline-r.worker.loop.Now(), time.Nanosecond)
 }
 
 // getReportedCommit returns the zero Position unless the node knows of a commit in its generation.

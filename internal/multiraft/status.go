@@ -21,6 +21,7 @@ func (r *replica) getStatus() *wire.ReplicaStatus {
 		LastTerm: r.store.lastTerm(), IsLagging: r.isLagging, HasUnfinishedRebuild: r.hasUnfinishedRebuild(), CommitTerm: r.store.getCommitted().Term,
 	}
 	if r.leaderID == 0 {
+		status.PreVoteHoldNs = int64(r.getPreVoteHold())
 		replicated := r.recovery.GetReplicatedPosition()
 		status.ReplicatedTerm, status.ReplicatedIndex, status.MemberReplicaIds = replicated.Term, replicated.Index, slices.Concat(voters, learners)
 	}

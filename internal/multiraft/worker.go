@@ -35,6 +35,7 @@ type worker struct {
 
 	reportedCommits           map[keyspace.GroupID]recovery.Position // See reported_commit.go.
 	isAwaitingReportedCommits bool
+	reportedCommitsDeadline   time.Duration
 
 	nextTickAt      time.Duration
 	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.

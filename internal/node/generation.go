@@ -66,10 +66,11 @@ func (n *Node) handleRecovery(call rpc.Call, request *wire.RecoveryRequest) {
 }
 
 func (n *Node) inspect(host *multiraft.Host, done func(*wire.NodeInspection)) {
+	commits := n.shardCommits.Load() // They precede the logs.
 	host.DescribeLogs(func(logs []*wire.ReplicaLog) {
 		n.loop.Post(func() {
 			n.collectReport(host, func(report *wire.NodeReport) {
-				done(&wire.NodeInspection{Report: report, ClusterMap: n.identity.record.ClusterMap, Promises: n.identity.record.Promises, Logs: logs})
+				done(&wire.NodeInspection{Report: report, ClusterMap: n.identity.record.ClusterMap, Promises: n.identity.record.Promises, Logs: logs, Commits: commits})
 			})
 		})
 	})

@@ -54,6 +54,8 @@ type Node struct {
 	directoryMap atomic.Pointer[wire.ClusterMap]
 	// isRestoreIncomplete is Status.IsRestoreIncomplete.
 	isRestoreIncomplete atomic.Bool
+	// shardCommits is NodeInspection.Commits.
+	shardCommits atomic.Pointer[wire.ShardCommits]
 	// pendingGenerationChecks is positive from a restart until the requests of checkGeneration have ended.
 	pendingGenerationChecks atomic.Int32
 
@@ -217,8 +219,8 @@ func (n *Node) openStateMachine(group keyspace.GroupID, loop eventloop.Loop, spa
 	return hostedMetadata{node: n, Group: metadata.Open(metadata.Config{
 		Loop: loop, Space: space, Replica: replica, Signer: &n.signer, Settings: n.settings, Logger: n.config.Logger, FirstMap: n.ClusterMap(),
 		Versions: n.config.Upgrade.Versions, GetVersionMismatch: n.config.Upgrade.GetVersionMismatch, OnRestoreState: n.isRestoreIncomplete.Store,
-		OnClusterMap: func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
-		ProbeNode:    n.probeSilentNode, GetNodeMap: n.ClusterMap, Address: n.config.Address, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
+		OnClusterMap:   func(clusterMap *wire.ClusterMap) { n.loop.Post(func() { n.updateClusterMap(clusterMap) }) },
+		OnShardCommits: n.shardCommits.Store, ProbeNode: n.probeSilentNode, GetNodeMap: n.ClusterMap, Address: n.config.Address, Caller: shardCaller{n.getWorker(machineLoop.Loop).router, machineLoop},
 	})}
 }
 

@@ -167,3 +167,61 @@ func TestObsoleteReportedCommitDoesNotStopALaterRestart(t *testing.T) {
 	c.waitUntilReady()
 	require.Equal(t, "resumed", c.readValue())
 }
+
+// The restarted nodes get no answer of a metadata leader, but a surviving replica of that group has applied the commit.
+func TestRecoverRefusesASourceBelowACommitOfAMetadataReplica(t *testing.T) {
+	const nodeCount = 5
+	c := startCluster(t, nodeCount, 1, Config{})
+	members, copies := c.writeBesideLaggingNode()
+	otherLost := nodeCount
+	for slices.Contains(members, otherLost) {
+		otherLost--
+	}
+	c.stopNode(otherLost)
+	c.scheduler.Advance(5 * time.Second)
+	c.restartNode(members[0])
+	require.NoError(t, c.startNode(members[2], copies[members[2]]))
+	c.scheduler.Advance(reportedCommitsTimeout + 2*time.Second)
+
+	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), members[1], otherLost))
+	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}}, err)
+	require.Equal(t, []keyspace.GroupID{1}, c.recoverWithLoss(members[1], otherLost).LossyShards)
+}
+
+func TestRecoverAcceptsALaggingReplicaBesideACommitOfAMetadataReplica(t *testing.T) {
+	const nodeCount = 5
+	c := startCluster(t, nodeCount, 1, Config{})
+	members, _ := c.writeBesideLaggingNode()
+	otherLost := nodeCount
+	for slices.Contains(members, otherLost) {
+		otherLost--
+	}
+	c.stopNode(otherLost)
+	c.restartNode(members[0])
+	c.restartNode(members[2])
+
+	require.NoError(t, c.tryRecover(members[1], otherLost))
+	require.Equal(t, "new", c.readValue())
+}
+
+// All voters of the shard have just restarted, and hold their pre-votes because the metadata group has no quorum.
+func TestRecoverWaitsForHeldPreVotes(t *testing.T) {
+	const nodeCount = 5
+	c := startCluster(t, nodeCount, 1, Config{})
+	c.writeValue("value")
+	var lostNumbers []int
+	for number := 1; number <= nodeCount; number++ {
+		c.stopNode(number)
+	}
+	for number := 1; number <= nodeCount; number++ {
+		if slices.Contains(c.getNode(1).ClusterMap().Groups[1].NodeIds, uint32(number)) {
+			c.restartNode(number)
+		} else {
+			lostNumbers = append(lostNumbers, number)
+		}
+	}
+	c.scheduler.Advance(3 * time.Second)
+
+	require.NoError(t, c.tryRecoverUnconfirmed(lostNumbers...))
+	require.Equal(t, "value", c.readValue())
+}

@@ -227,6 +227,12 @@ func TestTakeoverAcceptsNoDataLoss(t *testing.T) {
 // Only the audit shows that shard 1 has lost a commit, so a takeover would start another generation.
 func TestRecoverThatLeavesAShardClosedIsNotTakenOver(t *testing.T) {
 	c := startCluster(t, 11, 2, Config{})
+	c.dropsRequest = func(request *wire.Request) bool { // A reported commit would show the loss before the audit.
+		for _, replica := range request.GetAdmin().GetReport().GetReplicas() {
+			replica.Status.CommitTerm = 0
+		}
+		return false
+	}
 	dead, stale, lagging := c.listShardMembers()
 	staleCopy := c.copyDisk(stale)
 	c.stopNode(lagging)

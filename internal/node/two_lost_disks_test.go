@@ -45,3 +45,31 @@ func TestTwoLostDisksDoNotResumeWithoutTheirWrites(t *testing.T) {
 		})
 	}
 }
+
+// The copies have a map of three nodes, so their replicas do not wait for the metadata replicas on nodes 4 and 5.
+func TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	c.writeValue("old")
+	c.scheduler.Advance(time.Second)
+	copies := map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
+	c.stopNode(1)
+	for number := 4; number <= 5; number++ {
+		c.startEmptyNode(number, 2, 3)
+		c.waitUntilMember(number, "test")
+	}
+	c.scheduler.Advance(20 * time.Second)
+	c.writeValue("new")
+	c.scheduler.Advance(reportDelay)
+	c.stopNode(2)
+	c.stopNode(3)
+	c.restartNode(1)
+	for number := 2; number <= 3; number++ {
+		require.NoError(t, c.startNode(number, copies[number]))
+	}
+	c.scheduler.Advance(30 * time.Second)
+	var violation error
+	if status := c.getStatus(); status != nil && status.Shards[0].LeaderNodeId != 0 && c.readValue() != "new" {
+		violation = fmt.Errorf("shard 1 has resumed with the value %q, expected no leader", c.readValue())
+	}
+	knownbug.Expect(t, violation)
+}

@@ -3166,11 +3166,13 @@ func (*RecoveryRequest_Verify) isRecoveryRequest_Step() {}
 
 // NodeInspection has only report.process_id if the node is not initialized.
 type NodeInspection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *NodeReport            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	ClusterMap    *ClusterMap            `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
-	Promises      []*GenerationPromise   `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
-	Logs          []*ReplicaLog          `protobuf:"bytes,4,rep,name=logs,proto3" json:"logs,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Report     *NodeReport            `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	ClusterMap *ClusterMap            `protobuf:"bytes,2,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	Promises   []*GenerationPromise   `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
+	Logs       []*ReplicaLog          `protobuf:"bytes,4,rep,name=logs,proto3" json:"logs,omitempty"`
+	// The last MetadataState.commits that the node has applied.
+	Commits       *ShardCommits `protobuf:"bytes,5,opt,name=commits,proto3" json:"commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3229,6 +3231,13 @@ func (x *NodeInspection) GetPromises() []*GenerationPromise {
 func (x *NodeInspection) GetLogs() []*ReplicaLog {
 	if x != nil {
 		return x.Logs
+	}
+	return nil
+}
+
+func (x *NodeInspection) GetCommits() *ShardCommits {
+	if x != nil {
+		return x.Commits
 	}
 	return nil
 }
@@ -4503,13 +4512,14 @@ const file_wire_cluster_proto_rawDesc = "" +
 	"\x05renew\x18\x05 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\x05renew\x129\n" +
 	"\x06revoke\x18\x06 \x01(\v2\x1f.primakv.wire.GenerationPromiseH\x00R\x06revoke\x12;\n" +
 	"\x06verify\x18\a \x01(\v2!.primakv.wire.VerifyShardsRequestH\x00R\x06verifyB\x06\n" +
-	"\x04step\"\xe8\x01\n" +
+	"\x04step\"\x9e\x02\n" +
 	"\x0eNodeInspection\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.primakv.wire.NodeReportR\x06report\x129\n" +
 	"\vcluster_map\x18\x02 \x01(\v2\x18.primakv.wire.ClusterMapR\n" +
 	"clusterMap\x12;\n" +
 	"\bpromises\x18\x03 \x03(\v2\x1f.primakv.wire.GenerationPromiseR\bpromises\x12,\n" +
-	"\x04logs\x18\x04 \x03(\v2\x18.primakv.wire.ReplicaLogR\x04logs\"\xe5\x01\n" +
+	"\x04logs\x18\x04 \x03(\v2\x18.primakv.wire.ReplicaLogR\x04logs\x124\n" +
+	"\acommits\x18\x05 \x01(\v2\x1a.primakv.wire.ShardCommitsR\acommits\"\xe5\x01\n" +
 	"\x16StartGenerationRequest\x129\n" +
 	"\apromise\x18\x01 \x01(\v2\x1f.primakv.wire.GenerationPromiseR\apromise\x12\x1d\n" +
 	"\n" +
@@ -4763,39 +4773,40 @@ var file_wire_cluster_proto_depIdxs = []int32{
 	13, // 59: primakv.wire.NodeInspection.cluster_map:type_name -> primakv.wire.ClusterMap
 	58, // 60: primakv.wire.NodeInspection.promises:type_name -> primakv.wire.GenerationPromise
 	64, // 61: primakv.wire.NodeInspection.logs:type_name -> primakv.wire.ReplicaLog
-	58, // 62: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
-	13, // 63: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
-	65, // 64: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
-	44, // 65: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
-	45, // 66: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
-	45, // 67: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
-	11, // 68: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
-	46, // 69: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
-	66, // 70: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
-	53, // 71: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
-	1,  // 72: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
-	61, // 73: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
-	60, // 74: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
-	57, // 75: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
-	62, // 76: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
-	27, // 77: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
-	13, // 78: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
-	50, // 79: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
-	8,  // 80: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
-	48, // 81: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
-	67, // 82: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
-	34, // 83: primakv.wire.MetadataState.commits:type_name -> primakv.wire.ShardCommits
-	49, // 84: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
-	11, // 85: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
-	51, // 86: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
-	51, // 87: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
-	7,  // 88: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
-	51, // 89: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	34, // 62: primakv.wire.NodeInspection.commits:type_name -> primakv.wire.ShardCommits
+	58, // 63: primakv.wire.StartGenerationRequest.promise:type_name -> primakv.wire.GenerationPromise
+	13, // 64: primakv.wire.StartGenerationRequest.cluster_map:type_name -> primakv.wire.ClusterMap
+	65, // 65: primakv.wire.StartGenerationRequest.restarts:type_name -> primakv.wire.GroupRestart
+	44, // 66: primakv.wire.ClusterStatus.nodes:type_name -> primakv.wire.NodeStatus
+	45, // 67: primakv.wire.ClusterStatus.metadata:type_name -> primakv.wire.GroupStatus
+	45, // 68: primakv.wire.ClusterStatus.shards:type_name -> primakv.wire.GroupStatus
+	11, // 69: primakv.wire.ClusterStatus.watermarks:type_name -> primakv.wire.Watermarks
+	46, // 70: primakv.wire.ClusterStatus.problems:type_name -> primakv.wire.Problem
+	66, // 71: primakv.wire.ClusterStatus.upgrade:type_name -> primakv.wire.UpgradeStatus
+	53, // 72: primakv.wire.ClusterStatus.losses:type_name -> primakv.wire.LossReport
+	1,  // 73: primakv.wire.NodeStatus.state:type_name -> primakv.wire.NodeState
+	61, // 74: primakv.wire.NodeStatus.health:type_name -> primakv.wire.NodeHealth
+	60, // 75: primakv.wire.NodeStatus.disk:type_name -> primakv.wire.DiskSpace
+	57, // 76: primakv.wire.NodeStatus.version:type_name -> primakv.wire.NodeVersion
+	62, // 77: primakv.wire.GroupStatus.replicas:type_name -> primakv.wire.ReplicaStatus
+	27, // 78: primakv.wire.GroupStatus.report:type_name -> primakv.wire.ShardReport
+	13, // 79: primakv.wire.MetadataState.cluster_map:type_name -> primakv.wire.ClusterMap
+	50, // 80: primakv.wire.MetadataState.retention:type_name -> primakv.wire.RetentionState
+	8,  // 81: primakv.wire.MetadataState.restore:type_name -> primakv.wire.RestoreState
+	48, // 82: primakv.wire.MetadataState.downtimes:type_name -> primakv.wire.NodeDowntimes
+	67, // 83: primakv.wire.MetadataState.losses:type_name -> primakv.wire.LossReports
+	34, // 84: primakv.wire.MetadataState.commits:type_name -> primakv.wire.ShardCommits
+	49, // 85: primakv.wire.NodeDowntimes.nodes:type_name -> primakv.wire.NodeDowntime
+	11, // 86: primakv.wire.RetentionState.watermarks:type_name -> primakv.wire.Watermarks
+	51, // 87: primakv.wire.RetentionState.oracle_samples:type_name -> primakv.wire.TimestampSample
+	51, // 88: primakv.wire.RetentionState.horizon_samples:type_name -> primakv.wire.TimestampSample
+	7,  // 89: primakv.wire.RetentionState.pins:type_name -> primakv.wire.ReplicatedPin
+	51, // 90: primakv.wire.RetentionState.window:type_name -> primakv.wire.TimestampSample
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_wire_cluster_proto_init() }

@@ -1893,7 +1893,9 @@ type ReplicaStatus struct {
 	// See ReplicaLog.
 	HasUnfinishedRebuild bool `protobuf:"varint,73,opt,name=has_unfinished_rebuild,json=hasUnfinishedRebuild,proto3" json:"has_unfinished_rebuild,omitempty"`
 	// The term of the entry at commit_index.
-	CommitTerm    uint64 `protobuf:"varint,74,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitTerm uint64 `protobuf:"varint,74,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// The longest time for which the replica will still hold its pre-votes for a response of the metadata leader.
+	PreVoteHoldNs int64 `protobuf:"varint,75,opt,name=pre_vote_hold_ns,json=preVoteHoldNs,proto3" json:"pre_vote_hold_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2110,6 +2112,13 @@ func (x *ReplicaStatus) GetCommitTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetPreVoteHoldNs() int64 {
+	if x != nil {
+		return x.PreVoteHoldNs
+	}
+	return 0
+}
+
 var File_wire_raft_proto protoreflect.FileDescriptor
 
 const file_wire_raft_proto_rawDesc = "" +
@@ -2274,7 +2283,7 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\vnode_fences\x18\v \x03(\v2\x17.primakv.wire.NodeFenceR\n" +
 	"nodeFences\x12\x1b\n" +
 	"\tis_author\x18\f \x01(\bR\bisAuthorJ\x04\b\n" +
-	"\x10\v\"\xca\a\n" +
+	"\x10\v\"\xf3\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2309,7 +2318,8 @@ const file_wire_raft_proto_rawDesc = "" +
 	"\x12member_replica_ids\x18H \x03(\x04R\x10memberReplicaIds\x124\n" +
 	"\x16has_unfinished_rebuild\x18I \x01(\bR\x14hasUnfinishedRebuild\x12\x1f\n" +
 	"\vcommit_term\x18J \x01(\x04R\n" +
-	"commitTermJ\x04\b3\x104*?\n" +
+	"commitTerm\x12'\n" +
+	"\x10pre_vote_hold_ns\x18K \x01(\x03R\rpreVoteHoldNsJ\x04\b3\x104*?\n" +
 	"\vFollowerLag\x12\x0f\n" +
 	"\vLAG_UNKNOWN\x10\x00\x12\f\n" +
 	"\bLAG_NONE\x10\x01\x12\x11\n" +

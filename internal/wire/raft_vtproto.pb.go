@@ -490,6 +490,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.ReplicatedIndex = m.ReplicatedIndex
 	r.HasUnfinishedRebuild = m.HasUnfinishedRebuild
 	r.CommitTerm = m.CommitTerm
+	r.PreVoteHoldNs = m.PreVoteHoldNs
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1943,6 +1944,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreVoteHoldNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreVoteHoldNs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.CommitTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTerm))
 		i--
@@ -2893,6 +2901,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.CommitTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTerm))
+	}
+	if m.PreVoteHoldNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreVoteHoldNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7422,6 +7433,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreVoteHoldNs", wireType)
+			}
+			m.PreVoteHoldNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreVoteHoldNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11956,6 +11986,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreVoteHoldNs", wireType)
+			}
+			m.PreVoteHoldNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreVoteHoldNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
