@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/primakv/primakv"
+	"github.com/primakv/primakv/internal/client"
 	"github.com/primakv/primakv/internal/queue/layout"
 )
 
@@ -63,7 +64,7 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 		}
 		entries = entries[count:]
 		q.recordPayloadSizes(tenant, jobs)
-		for _, indexed := range jobs {
+		for index, indexed := range jobs {
 			// After a recovery with data loss, two entries can match one record. The operation on the first makes the second stale.
 			if batchIDs[indexed.entry.JobID] {
 				if err := q.moveEntry(ctx, txn, indexed.entry, Entry{}, 0); err != nil {
@@ -75,10 +76,12 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 			size.addJob(len(indexed.job.Payload), q.getClaimOverhead(indexed.job.Tenant))
 			// CompleteIf and RetryIf count each record twice: as the new and as the expected value. One job always fits.
 			if 2*(size.payloadSize+size.overheadSize) > primakv.MaxTxnSize {
+				q.forgetRecords(txn, jobs[index:])
 				return batch, nil
 			}
 			batch = append(batch, indexed)
 			if size.isFull() {
+				q.forgetRecords(txn, jobs[index+1:])
 				return batch, nil
 			}
 		}
@@ -86,15 +89,34 @@ func (q *Queue) readBatch(ctx context.Context, txn Txn, tenant string, entries [
 	return batch, nil
 }
 
+// forgetRecords follows the read of jobs that a batch does not take, whose next owner would otherwise abort the batch.
+// It does nothing for a wrapper, which may have given the result of that read to its caller too.
+func (q *Queue) forgetRecords(txn Txn, jobs []indexedJob) {
+	if direct, isDirect := txn.(*primakv.Txn); isDirect {
+		var keys [][]byte
+		for _, indexed := range jobs {
+			keys = q.listRecordKeys(keys, indexed.entry)
+		}
+		(*client.Txn)(direct).ForgetReads(keys)
+	}
+}
+
 // releaseEntriesAfter frees the entries that follow lastKey, the last of a batch, for other operations. The batch does not depend on them.
-func releaseEntriesAfter(txn Txn, entries []layout.StoredEntry, lastKey []byte) {
+func releaseEntriesAfter(ctx context.Context, txn Txn, entries []layout.StoredEntry, lastKey []byte) {
 	var keys [][]byte
 	for _, entry := range entries {
 		if bytes.Compare(entry.Key, lastKey) > 0 {
 			keys = append(keys, entry.Key)
 		}
 	}
-	if target := getClientTxn(txn); target != nil && len(keys) > 0 {
+	if len(keys) == 0 {
+		return
+	}
+	target := getClientTxn(txn)
+	if target == nil {
+		target = client.FindTxn(ctx, txn.BatchGet) // Another implementation may still read with the Go client.
+	}
+	if target != nil {
 		target.ReleaseEntries(keys)
 	}
 }

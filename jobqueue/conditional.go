@@ -41,6 +41,7 @@ func (q *Queue) RetryIf(ctx context.Context, txn Txn, claimed ClaimedJob, now ti
 // DeleteIf deletes the Finished or Dead job of entry, which is a result of Job.Entry, without a read.
 // The transaction fails with primakv.ErrConditionFailed unless the index holds entry in the current format.
 // On a recovered or restored cluster, it reads the record of an entry that may precede that, and returns that error if they disagree.
+// With a Txn that hides the Go client, it always does.
 func (q *Queue) DeleteIf(ctx context.Context, txn Txn, entry Entry) error {
 	txn = resolveWrapper(ctx, txn)
 	defer lockOperation(txn)()

@@ -1,51 +1,31 @@
 package jobqueue_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/jobqueue"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
-// The deletion of the record stands for a recovery that has lost it. See journal/bug-stale-entry-deletes-a-new-job.md.
-func TestDeleteIfOfAStaleEntryKeepsTheNewJobInAnotherTxn(t *testing.T) {
-	f, ctx := startQueue(t), t.Context()
-	f.enqueue(jobqueue.Job{})
-	_, lease := f.requireClaim(epoch)
-	finished, err := f.complete(lease, epoch)
-	require.NoError(t, err)
-	require.NoError(t, f.update(func(txn *primakv.Txn) error { return txn.Delete(append([]byte(f.prefix+"j"), finished.ID[:]...)) }))
-	f.restoreIntoNewCluster()
-	f.enqueue(jobqueue.Job{ID: finished.ID})
-	if err := f.update(func(txn *primakv.Txn) error { return f.queue.DeleteIf(ctx, &opaqueTxn{txn}, finished.Entry()) }); err != nil {
-		require.ErrorIs(t, err, primakv.ErrConditionFailed)
-	}
-	err = f.update(func(txn *primakv.Txn) error {
-		_, err := f.queue.GetJob(ctx, txn, finished.ID)
-		return err
-	})
-	if err != nil {
-		require.ErrorIs(t, err, primakv.ErrNotFound)
-	}
-	knownbug.Expect(t, err)
+// remoteTxn passes no value of a context to the Go client, like a Txn that calls the gateway.
+type remoteTxn struct{ *opaqueTxn }
+
+func (t remoteTxn) BatchGet(_ context.Context, keys [][]byte) ([][]byte, error) {
+	return t.opaqueTxn.BatchGet(context.Background(), keys)
 }
 
 // See journal/bug-batch-reserves-jobs-it-does-not-take.md.
-func TestBatchOfAnotherTxnReservesOnlyItsJobs(t *testing.T) {
+func TestBatchOfARemoteTxnReservesOnlyItsJobs(t *testing.T) {
 	f := startQueue(t)
 	jobs := f.enqueueLargeJobs()
-	for range jobs {
-		_, lease := f.requireClaim(epoch)
-		_, err := f.complete(lease, epoch)
-		require.NoError(t, err)
-	}
+	f.completeJobs(jobs)
 	txn, err := f.client.Begin(t.Context())
 	require.NoError(t, err)
-	batch, err := f.queue.DeleteOldestBatch(t.Context(), &opaqueTxn{txn}, jobqueue.Finished, 0, epoch, jobqueue.MaxBatchSize)
+	batch, err := f.queue.DeleteOldestBatch(t.Context(), remoteTxn{&opaqueTxn{txn}}, jobqueue.Finished, 0, epoch, jobqueue.MaxBatchSize)
 	require.NoError(t, err)
 	require.Len(t, batch, fullBatchCount)
 	last := jobs[fullBatchCount]

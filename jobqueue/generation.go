@@ -73,8 +73,8 @@ func (s *generationState) recordStoredCount(tenant string, count int, sinceTS ui
 // mayPrecedeRecovery reports whether a recovery may have separated entry from its record: one of this cluster, or of the source of its restore.
 func (q *Queue) mayPrecedeRecovery(ctx context.Context, txn Txn, entry Entry) (bool, error) {
 	target := getClientTxn(txn)
-	if target == nil { // It may be unable to read.
-		return false, nil
+	if target == nil { // Nothing tells whether its cluster was restored.
+		return true, nil
 	}
 	id := pinGeneration(txn)
 	generation := q.getGeneration(id)

@@ -86,7 +86,7 @@ func (q *Queue) takeHead(ctx context.Context, txn Txn, state State, tenant strin
 		}
 		if len(jobs) > 0 {
 			lastKey = jobs[len(jobs)-1].entry.Key // The batch may end before the last entry.
-			releaseEntriesAfter(txn, entries, lastKey)
+			releaseEntriesAfter(ctx, txn, entries, lastKey)
 		}
 		if jobs = filter.passExpiringJobs(jobs, latest); len(jobs) > 0 {
 			return jobs, false, nil

@@ -145,6 +145,38 @@ func TestLateRelease(t *testing.T) {
 			f.requireJob(Ready, 1)
 		}
 	})
+	t.Run("follows 100 further revocations", func(t *testing.T) {
+		const stallCount = 100
+		f, unreturned := startRevokedClaim(t, client, Job{})
+		for range stallCount {
+			f.revokeLease(f.claimJob())
+		}
+		f.startReleases(unreturned)
+		f.requireJob(Ready, stallCount)
+	})
+	t.Run("returns a requeued job to its position", func(t *testing.T) {
+		f := enqueueSingleAttemptJobs(t, client, 0)
+		job := Job{ID: ID{2}, Tenant: testTenant, ReadyAt: time.Unix(1, 0)}
+		f.enqueueJob(job)
+		f.update(func(txn *primakv.Txn) error {
+			_, err := f.queue.Enqueue(t.Context(), txn, job)
+			return err
+		})
+		claimed, err := f.commitClaim(t.Context(), testTenant, 0, 1)
+		require.NoError(t, err)
+		f.update(func(txn *primakv.Txn) error {
+			_, _, err := f.queue.RequeueStalled(t.Context(), txn, 0, claimed[0].Lease.Expiry)
+			return err
+		})
+		for range 2 {
+			f.startReleases(claimed...)
+			f.requireCounts(Counts{Ready: 2})
+		}
+		next := f.claimJob().Job
+		require.Equal(t, ID{1}, next.ID)
+		require.EqualValues(t, 1, next.Attempt)
+		require.True(t, next.ReadyAt.Equal(job.ReadyAt))
+	})
 	t.Run("keeps a retry delay", func(t *testing.T) {
 		f, unreturned := startRevokedClaim(t, client, Job{MaxAttempts: 2})
 		earliestReadyAt := time.Now().Add(time.Hour)

@@ -25,11 +25,12 @@ func TestReleaseUncountsAClaimThatNoRevocationListHas(t *testing.T) {
 	}
 	t.Run("later revocations have filled the list", func(t *testing.T) {
 		f, unreturned := startRevokedClaim(t, client, Job{})
-		for range maxRevocationCount {
-			f.revokeLease(f.claimJob())
-		}
+		f.update(func(txn *primakv.Txn) error {
+			return f.queue.putRevocations(t.Context(), txn, ID{1}, append([]uint64{unreturned.Lease.Token}, make([]uint64, maxRevocationCount-1)...))
+		})
+		f.revokeLease(f.claimJob())
 		f.startReleases(unreturned)
-		expectAttempt(f, maxRevocationCount)
+		expectAttempt(f, 1)
 	})
 	t.Run("the previous release has revoked a claim whose outcome has expired", func(t *testing.T) {
 		f := startClaimCall(t, client, 1)
@@ -40,12 +41,33 @@ func TestReleaseUncountsAClaimThatNoRevocationListHas(t *testing.T) {
 }
 
 // See journal/bug-undone-claim-loses-its-position.md.
-func TestUndoneClaimKeepsItsPositionAfterARequeue(t *testing.T) {
+func TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition(t *testing.T) {
 	readyAt := time.Unix(1, 0)
-	f, unreturned := startRevokedClaim(t, primakvtest.StartCluster(t), Job{ReadyAt: readyAt})
+	f, id := enqueueSingleAttemptJobs(t, primakvtest.StartCluster(t), 0), ID{15: 1}
+	maintenance := f.queue
+	var err error
+	f.queue, err = New(Config{Prefix: maintenance.config.Prefix, LeaseDuration: time.Hour, Partitions: map[string]int{testTenant: 2}})
+	require.NoError(t, err)
+	f.update(func(txn *primakv.Txn) error {
+		_, err := f.queue.Enqueue(t.Context(), txn, Job{ID: id, Tenant: testTenant, ReadyAt: readyAt})
+		return err
+	})
+	unreturned := f.claimJob()
+	f.update(func(txn *primakv.Txn) error {
+		_, _, err := maintenance.RequeueStalled(t.Context(), txn, maintenance.LocateEntry(unreturned.Lease.Entry()), unreturned.Lease.Expiry)
+		return err
+	})
 	f.startReleases(unreturned)
+	f.releases.Wait()
+	var job Job
+	f.update(func(txn *primakv.Txn) (err error) {
+		job, err = f.queue.GetJob(t.Context(), txn, id)
+		return err
+	})
+	require.Equal(t, Ready, job.State)
+	require.Zero(t, job.Attempt)
 	var violation error
-	if job := f.requireJob(Ready, 0); !job.ReadyAt.Equal(readyAt) {
+	if !job.ReadyAt.Equal(readyAt) {
 		violation = fmt.Errorf("ReadyAt is %v, expected %v", job.ReadyAt, readyAt)
 	}
 	knownbug.Expect(t, violation)

@@ -34,6 +34,28 @@ func TestDeleteIfOfAStaleEntryKeepsTheNewJobInARestoredCluster(t *testing.T) {
 	require.Equal(t, finished.ID, job.ID)
 }
 
+// The deletion of the record stands for a recovery that has lost it.
+func TestDeleteIfOfAStaleEntryKeepsTheNewJobInAnotherTxn(t *testing.T) {
+	f, ctx := startQueue(t), t.Context()
+	deleteEntry := func(entry jobqueue.Entry) error {
+		return f.update(func(txn *primakv.Txn) error { return f.queue.DeleteIf(ctx, &opaqueTxn{txn}, entry) })
+	}
+	f.enqueue(jobqueue.Job{})
+	_, lease := f.requireClaim(epoch)
+	finished, err := f.complete(lease, epoch)
+	require.NoError(t, err)
+	require.NoError(t, f.update(func(txn *primakv.Txn) error { return txn.Delete(append([]byte(f.prefix+"j"), finished.ID[:]...)) }))
+	f.restoreIntoNewCluster()
+	f.enqueue(jobqueue.Job{ID: finished.ID})
+	require.ErrorIs(t, deleteEntry(finished.Entry()), primakv.ErrConditionFailed)
+
+	job, lease := f.requireClaim(epoch)
+	require.Equal(t, finished.ID, job.ID)
+	finished, err = f.complete(lease, epoch.Add(time.Second))
+	require.NoError(t, err)
+	require.NoError(t, deleteEntry(finished.Entry()))
+}
+
 // restoreIntoNewCluster replaces f.client.
 func (f *fixture) restoreIntoNewCluster() {
 	t, ctx := f.T, f.Context()

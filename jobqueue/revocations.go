@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/queue/layout"
 )
 
 // The revocation list of a job holds the tokens of the leases that RequeueStalled has revoked and no release has uncounted.
 // It is deleted with the job, so a token in it proves that the record under the ID is still the job that was claimed.
 
-// maxRevocationCount bounds the list of a job that stalls without an attempt limit. The oldest token is dropped.
-const maxRevocationCount = 64
+// maxRevocationCount is the number of 8-byte tokens that fit one value after its version byte. The oldest token is then dropped.
+const maxRevocationCount = (primakv.MaxValueSize - 1) / 8
 
 func (q *Queue) readRevocations(ctx context.Context, txn Txn, id ID) (tokens []uint64, err error) {
 	values, err := txn.BatchGet(ctx, [][]byte{q.keys.AppendRevocations(nil, id)})

@@ -7,13 +7,13 @@ These limits were reproduced, and are now expected failures. No fix was attempte
 | limit | test |
 | --- | --- |
 | [`recover` does not read the engine's manifest](bug-recover-misses-a-damaged-log.md) | `TestRecoverReportsNoSuccessBesideADamagedEngineManifest`, [since fixed](bug-recover-trusts-an-unverified-copy.md) |
-| [`DeleteIf` trusts a stale entry in another `Txn`](bug-stale-entry-deletes-a-new-job.md) | `TestDeleteIfOfAStaleEntryKeepsTheNewJobInAnotherTxn` |
+| [`DeleteIf` trusts a stale entry in another `Txn`](bug-stale-entry-deletes-a-new-job.md), since fixed | `TestDeleteIfOfAStaleEntryKeepsTheNewJobInAnotherTxn` |
 | [A release without its token in the revocation list](queue-revocation-list.md) | `TestReleaseUncountsAClaimThatNoRevocationListHas` |
 | [A loss report beside an old copy](bug-partial-transactions-go-unlisted.md) | `TestPartialTxnIsListedBesideAnOldCopy` |
 | [Timestamps](bug-second-recover-reuses-timestamps.md) and [node IDs](bug-lost-registration-reuses-its-node-id.md) after unknown recoveries | `TestReportedRangeCoversTheCommitsOfTwoUnknownRecoveries`, `TestRecoveriesThatShareNoNodeShareNoNodeID` |
 | [A built transaction ID on a restored cluster](bug-untagged-id-on-an-earlier-restore.md) | `TestUntaggedIDOfTheSourceMatchesNoRecordAboveTheSkipOfARestore` |
-| The order of jobs after [an abort](empty-scans.md) or [a requeue](bug-undone-claim-loses-its-position.md) | `TestSkipLockedPageOmitsNoEarlierEntryWhoseHolderHasAborted`, `TestUndoneClaimKeepsItsPositionAfterARequeue` |
-| `ErrEmpty` beside [a full batch](bug-batch-reserves-jobs-it-does-not-take.md) or [a first-version producer](bug-first-version-producer-after-migration.md) | `TestBatchOfAnotherTxnReservesOnlyItsJobs`, `TestClaimFindsANewPartitionOfTheFirstVersionWithoutMaintenance` |
+| The order of jobs after [an abort](empty-scans.md) or [a requeue](bug-undone-claim-loses-its-position.md) | `TestSkipLockedPageOmitsNoEarlierEntryWhoseHolderHasAborted`, `TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition` |
+| `ErrEmpty` beside [a full batch](bug-batch-reserves-jobs-it-does-not-take.md) or [a first-version producer](bug-first-version-producer-after-migration.md) | `TestBatchOfARemoteTxnReservesOnlyItsJobs`, `TestClaimFindsANewPartitionOfTheFirstVersionWithoutMaintenance` |
 | [The connection of an expired node certificate](bug-connection-outlives-its-certificate.md) | `TestConnectionEndsWithItsNodeCertificate` |
 | [A learner that lags by over 2 s](bug-lagging-learner-is-never-promoted.md) | `TestDemotedReplicaThatLagsByOverTwoSecondsIsPromotedUnderLoad` |
 | [A pause before a demotion](bug-second-fault-before-a-demotion.md) | `TestGroupResumesAfterAPauseBeforeADemotion` |

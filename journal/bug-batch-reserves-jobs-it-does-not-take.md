@@ -13,8 +13,14 @@ That is safe because a `SkipLocked` scan may omit any entry.
 
 **Test.** `TestBatchReservesOnlyItsJobs`. Both cases failed before. It cannot fail in a run in which the reservations expire first.
 
-**Cost.** One more round trip for a batch that its records end. A record that the batch has read but not taken stays in the read set, since the caller may have read it
-too. If another operation takes that job and commits first, the batch is rerun.
+**A regression of that fix.** Another independent tester (a model) of the job queue found that the batch then conflicted with the claim of a job that it had released: the record that it had read stayed in the read set.
+`Txn.ForgetReads` now removes it, unless the transaction has used that key in any other way. `TestFullBatchDependsOnlyOnTheRecordsOfItsJobsAndOfItsCaller` failed before, and the tester's script passes.
+
+**Another `Txn`.** One that hides the Go client, but passes it the context of `BatchGet`, releases its entries too. `TestBatchReservesOnlyItsJobs/deletion_in_another_Txn` failed before.
+
+**Cost.** One more round trip for a batch that its records end. In a wrapper, which may cache reads for its caller, a record that the batch has read but not taken stays in the read set.
+If another operation takes that job and commits first, the batch is rerun.
 
 **Limits.** Entries without sizes (`Finished`, `Dead`, small jobs, and those of earlier versions) stay reserved while the batch reads its records, and
-until the commit in a `Txn` that hides the Go client.
+until the commit in a `Txn` that passes no context to the Go client (`TestBatchOfARemoteTxnReservesOnlyItsJobs`). The released interface `Txn` has no method that ends a single reservation, and only the records tell the sizes.
+Five payloads can fill a batch, so a scan that never reserves too much takes at most five entries. A batch of 1,000 would need at least 200 scans in sequence, against the documented round trips. That was not built.

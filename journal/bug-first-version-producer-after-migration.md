@@ -13,3 +13,7 @@
 **Test.** `TestMaintenanceFindsANewPartitionOfTheFirstVersion` failed before.
 
 **Cost.** One scan request to each shard per 10 s, from each process that maintains partition 0.
+
+**Failed attempt.** `Claim` ran the discovery before it returned `ErrEmpty`. `TestClaimFindsANewPartitionOfTheFirstVersionWithoutMaintenance` then found its job. But on 5 nodes with 20 shards, an empty `Claim` took 2.4 ms instead of 0.8 ms (means of 200, busy CPUs).
+With unrelated shards unavailable, it failed at its deadline of 8 s, twice, instead of returning `ErrEmpty` in 73 ms and 0.6 ms. It was undone. No variant avoids that: such a producer may write its job on any shard and nothing elsewhere,
+so an answer that excludes such a job needs all shards.

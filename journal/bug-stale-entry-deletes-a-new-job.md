@@ -15,4 +15,5 @@ whose backup may have been taken before `Repair`.
 **Cost.** `DeleteOldest` takes one more round trip and reads the payloads, so its batch ends after 4 MiB of them.
 At its first older entry, `DeleteIf` asks the metadata group whether the cluster was restored.
 
-**Limit.** Until `Repair` has run, `DeleteIf` still trusts a stale entry through a `Txn` of another implementation, which may be unable to read.
+**Another `Txn`.** Nothing tells whether the cluster behind a `Txn` that hides the Go client was restored, so `DeleteIf` always reads the record there.
+`TestDeleteIfOfAStaleEntryKeepsTheNewJobInAnotherTxn` failed before. That costs a round trip per job, also in `bench jobqueue --gateway`. A `Txn` that cannot read its own writes cannot end and delete one job in one transaction.

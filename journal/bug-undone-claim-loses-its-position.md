@@ -13,5 +13,9 @@ An entry of the first version has none and gets 0 in Go, which keeps it ahead of
 
 **Cost.** After a claim of unknown outcome, an example worker passes the restored entry until its next probe, about 2 s later, as it does if that claim has aborted.
 
-**Limits.** If `RequeueStalled` has made the job `Ready` before the release, it keeps the `ReadyAt` of that requeue, as after a crash.
+**After a requeue.** If `RequeueStalled` has made the job `Ready` and nobody has claimed it since, the Go release scans for the new entry and moves it back.
+`TestLateRelease/returns_a_requeued_job_to_its_position` failed before. That release now also needs the shard of the `Ready` index.
+
+**Limits.** It scans only the partition that its own `Config.Partitions` selects, since a release that scanned all could wait for any shard. If the maintenance has chosen another
+(`TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition`), the job keeps the `ReadyAt` of the requeue, as after a crash. The Python and Node.js workers do not scan at all; that was not attempted.
 A Go worker puts the entry into the partition that its own `Config.Partitions` selects, as for every other move.

@@ -23,7 +23,8 @@ A release acts only if its token is in the lease or in the list, and removes it.
 
 - `RequeueStalled` reads and writes one more key, in one more round trip. That key is on the shard of the job's `Finished` entry, which a revocation, and the deletion of a dead job, now need too.
 - Each deletion deletes one more key, which is usually absent. For a finished job it needs no further shard.
-- The list holds the latest 64 tokens. An older claim stays counted.
+- The list holds the latest 131,071 tokens, which fill one value, so it grows by 8 bytes per stall up to 1 MiB. An older claim stays counted. The limit was 64 at first, and `TestLateRelease/follows_100_further_revocations` failed with it.
+  Some limit remains for any bounded state: a release must be idempotent, so the state needs a bit for each revoked claim, and a crashed worker never clears its own.
 
 `bench jobqueue --retention 1s`, with three nodes and the client on 4 CPUs of a busy machine, in three alternating runs. The figures are the means of the first 6 s, and include the cost of the
 [other fixes](bug-stale-entry-deletes-a-new-job.md) to the package. The runs differ by more than the two versions do.
@@ -37,3 +38,12 @@ A release acts only if its token is in the lease or in the list, and removes it.
 
 - Its `RequeueStalled` writes no list. A release still recognizes a job that this has made `Dead`, by its unchanged `ReadyAt`, if it [knows that its claim has committed](bug-release-uncounts-another-attempt.md). If the job had attempts left, the claim stays counted. So the changelog says to upgrade the maintenance first.
 - Its deletions leave the list of a job that has stalled, about 40 bytes. It goes with the next deletion of that ID.
+
+## Failed attempt: the claim writes its own token
+
+After the previous release's `RequeueStalled`, a claim whose outcome has expired [cannot be told from another worker's](bug-release-uncounts-another-attempt.md), unless the claim itself leaves evidence.
+So `WaitAndClaim` was changed to append its token to the list. That case of `TestReleaseUncountsAClaimThatNoRevocationListHas` and all of `TestLateRelease` then passed.
+But each claim needed a further round trip and the shard of the list, and `TestClaimsPassJobsOnAnUnavailableShard` claimed 0 of 125 jobs in a minute. It was undone.
+
+Not built: a marker on the shard of the `Running` entry, which a claim needs anyway. Every claim and every end of an attempt would write one more key, in three languages,
+so a released program's largest batch of `CompleteIf` could exceed the key limit.

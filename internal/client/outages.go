@@ -71,6 +71,13 @@ func (t *Txn) ReleaseEntries(keys [][]byte) {
 	t.waitForReleases()
 }
 
+// ForgetReads is coordinator.Txn.ForgetReads. It sends no request.
+func (t *Txn) ForgetReads(keys [][]byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.txn.ForgetReads(keys)
+}
+
 // CancelCommitInOutage makes the commit of t end with context.Canceled if the shard of its primary is unavailable.
 // It would otherwise wait for its outcome until that shard returns.
 func (t *Txn) CancelCommitInOutage() {

@@ -16,6 +16,7 @@ type keyUse struct {
 	mutation  *wire.Mutation  // Nil if the key is not written. Immutable: a later write replaces it.
 	condition *wire.Condition // On the value before the transaction, or nil. Implies isOverwritten.
 	isRead    bool            // The transaction depends on the key's value in the snapshot.
+	isReread  bool            // A lookup has returned the key when it already had isRead.
 	isChanged bool            // See wire.Value.
 	isQueued  bool            // See wire.Value.
 	// isReserved means that a SkipLocked scan has returned the key.

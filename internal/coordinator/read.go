@@ -185,6 +185,7 @@ func (r *Read) TakeValues() ([][]byte, error) {
 	for index, item := range r.items {
 		use := table.get(item.key)
 		if item.value != nil && !r.txn.options.ReadOnly {
+			use.isReread = use.isRead
 			use.isRead, use.isChanged, use.isQueued = true, use.isChanged || item.value.Changed, item.value.Queued
 			table.set(item.key, use)
 		}

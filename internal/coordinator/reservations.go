@@ -140,6 +140,16 @@ func (t *Txn) ReleaseEntries(keys [][]byte) {
 	t.coordinator.loop.Post(func() { t.releaseSomeReservations(isReleased) })
 }
 
+// ForgetReads undoes one lookup of each of keys, on whose result nothing may depend. A key stays in the read set if t has
+// used it in any other way, and a later read adds it again.
+func (t *Txn) ForgetReads(keys [][]byte) {
+	for _, key := range keys {
+		if use := t.keys.get(key); t.state == stateOpen && use.isRead && !use.isReread && !use.isReserved && use.mutation == nil {
+			t.keys.set(t.keys.copyBytes(key), keyUse{})
+		}
+	}
+}
+
 func (t *Txn) releaseSomeReservations(isReleased map[string]bool) {
 	t.sendReleases(slices.DeleteFunc(slices.Clone(t.reservedKeys), func(key []byte) bool { return !isReleased[string(key)] }))
 	t.reservedKeys = slices.DeleteFunc(t.reservedKeys, func(key []byte) bool { return isReleased[string(key)] })
