@@ -31,3 +31,8 @@ In one run on 3 shared CPUs, beside 100, 1,000 and 5,000 prepared inserts, an em
 The p50 of another client's commits on that shard went from 1.7 to 1.4 ms, from 1.7 to 3.3 ms, and from 3.1 to 6.8 ms. None failed. Fewer queries would need a batched request, or longer scans.
 
 **What remains.** A page with entries [waits only for inserts](bug-claim-passes-an-acknowledged-enqueue.md), so it may omit an older entry whose holder has just aborted.
+
+**Attempt, undone.** A page with entries was made to wait for every lock that it passes, in `iterateInsertLocks`. `TestSkipLockedPageOmitsNoEarlierEntryWhoseHolderHasAborted` then passed, but a claim waited for other workers' claims, which `SkipLocked` exists to avoid.
+`TestSkipLockedPageOmitsNoEarlierEntryWhoseInsertWasAcknowledged/update_of_a_stored_entry` failed for that reason. Behind three prepared claims, a claim took 11.6 to 13.9 ms instead of 3.6 to 5.8 ms (three means of 50, busy CPUs).
+`bench jobqueue --tenants 1 --workers 64` was too noisy to decide: 361 jobs/s instead of 557, and 678 instead of 426 with `--abandon 0`, in one run of 4 s each.
+The leader cannot tell an aborted claim from a running one until its primary answers, so any fix either waits so, or delays the report of an abort until all secondaries know it, which a failed one prevents.
