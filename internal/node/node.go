@@ -77,7 +77,7 @@ type Status struct {
 	// CollectedAt is the real time of Report, for the monitoring only. It is zero before the first report.
 	CollectedAt time.Time
 	// IsReady is true if the node is initialized, not stalled and not shutting down, and each replica that
-	// the map assigns to it is a trusted voter and knows a leader.
+	// the map assigns to it is a trusted voter and knows a leader. See readinessTracker for the exception during a move.
 	IsReady bool
 	// GroupCount counts the shards and the metadata group of the node's map.
 	GroupCount int
