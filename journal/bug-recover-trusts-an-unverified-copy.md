@@ -13,12 +13,12 @@
 
 ## Open: the only copy is moved aside
 
-A node that a recovery has left with the only copy of a group still moves its store to `damaged-TIME/` after damage to its log or manifest. With a spare node, a learner reads the
-damaged record about 2 s after the shards open, which is too early for a backup. `TestOnlyCopyAfterARecoveryStaysInPlace` is the expected failure. It covers the manifest at a restart.
+A node that a recovery has left with the only copy of a group still moves its store to `damaged-TIME/` after damage to its manifest. The running node [now repairs its log](only-copy-releases-a-damaged-log.md).
+`TestOnlyCopyAfterARecoveryStaysInPlace` is the expected failure. It covers the manifest at a restart.
 
 Writing `ONLY_COPY` at the start of a generation was considered and not attempted:
 
 - The file must go once every group of the node has a second voter. The cluster map cannot tell, because it lists a learner's node at once. A file that stays keeps an ordinary damaged node from being rebuilt.
 - The store opens neither in place nor after the rename, which deletes nothing. The node would only stay down, with its replicas of all other groups.
 
-What would save the data is a repair from the running process, whose applied state is intact: a checkpoint that releases the damaged segment, and a new manifest, before any learner is added.
+What would save the data is a repair from the running process, whose applied state is intact: a new manifest before the next restart.

@@ -46,6 +46,7 @@ func (w *worker) maintainLog() {
 		r.truncateLog(end)
 		oldest = min(oldest, r.store.findOldestRecord(r.store.baseIndex, end))
 	}
+	w.host.releaser.reportRedundancy(w.index, slices.ContainsFunc(w.replicas, (*replica).lacksRedundancy))
 	w.host.releaser.report(w.index, w.loop, oldest)
 }
 
@@ -82,13 +83,13 @@ func (r *replica) isWaitingForCheckpointSlot() bool {
 	return r.isWaitingForMemory && !r.isCheckpointing && r.worker.checkpointCount >= maxCheckpointsPerLoop && r.hasAppliedSinceCheckpoint()
 }
 
-// advanceLogStart ends the replica's dependence on records that are more than checkpointAge old.
+// advanceLogStart ends the replica's dependence on records that are more than checkpointAge old, or precede damage.
 func (r *replica) advanceLogStart(end wal.Position) {
 	s := r.store
 	checkpointIndex := s.checkpoint.AppliedIndex
 	switch {
-	case s.findOldestRecord(checkpointIndex, end) >= subtractBytes(end, min(r.checkpointAge, r.worker.host.getLogRetention())):
-	case r.needsRepair() || r.machine.hasSkipped() || s.commit == checkpointIndex && s.commit < s.lastIndex():
+	case s.findOldestRecord(checkpointIndex, end) >= max(subtractBytes(end, min(r.checkpointAge, r.worker.host.getLogRetention())), r.getLogDamageEnd()):
+	case !r.hasIntactState() || s.commit == checkpointIndex && s.commit < s.lastIndex():
 		r.copyLogIfDue(end)
 	case r.mayCheckpoint():
 		r.startCheckpoint()
@@ -155,11 +156,11 @@ func (w *worker) continueCheckpoints(finished *replica) {
 	}
 }
 
-// truncateLog removes the checkpointed entries that are older than the retention.
+// truncateLog removes the checkpointed entries that are older than the retention, or precede damage.
 func (r *replica) truncateLog(end wal.Position) {
-	retention := r.worker.host.getLogRetention()
+	retention, damageEnd := r.worker.host.getLogRetention(), r.getLogDamageEnd()
 	s := r.store
-	if s.findOldestRecord(s.baseIndex, end) >= subtractBytes(end, retention) {
+	if s.findOldestRecord(s.baseIndex, end) >= max(subtractBytes(end, retention), damageEnd) {
 		return
 	}
 	// Raft learns only of whole messages that are applied, and a campaign reads the log from there.
@@ -180,5 +181,5 @@ func (r *replica) truncateLog(end wal.Position) {
 	maxRetention := 2 * diskspace.GetLogLimit(r.worker.config.GetDiskSpace())
 	s.truncatePrefix(replicatedIndex, subtractBytes(end, retention))
 	s.truncatePrefix(snapshotIndex, subtractBytes(end, min(retention*laggingRetentionFactor, maxRetention)))
-	s.truncatePrefix(appliedIndex, subtractBytes(end, min(retention*snapshotRetentionFactor, maxRetention)))
+	s.truncatePrefix(appliedIndex, max(subtractBytes(end, min(retention*snapshotRetentionFactor, maxRetention)), damageEnd))
 }

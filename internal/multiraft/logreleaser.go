@@ -19,10 +19,26 @@ type logReleaser struct {
 	oldestByLoop []wal.Position
 	released     wal.Position
 	isReleasing  bool
+
+	lacksRedundancyByLoop []bool // As of each loop's last tick. See log_damage.go.
 }
 
 func newLogReleaser(host *Host) *logReleaser {
-	return &logReleaser{host: host, oldestByLoop: make([]wal.Position, len(host.config.Loops))}
+	loopCount := len(host.config.Loops)
+	return &logReleaser{host: host, oldestByLoop: make([]wal.Position, loopCount), lacksRedundancyByLoop: make([]bool, loopCount)}
+}
+
+func (l *logReleaser) reportRedundancy(loopIndex int, lacksRedundancy bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lacksRedundancyByLoop[loopIndex] = lacksRedundancy
+}
+
+// lacksRedundancy reports whether any replica of the node does.
+func (l *logReleaser) lacksRedundancy() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Contains(l.lacksRedundancyByLoop, true)
 }
 
 // report states that the replicas of a loop need no record below oldest, once their committed
@@ -46,7 +62,9 @@ func (l *logReleaser) beginRelease(loopIndex int, oldest wal.Position) (position
 	defer l.mutex.Unlock()
 	l.oldestByLoop[loopIndex] = oldest
 	position = slices.Min(l.oldestByLoop)
-	if l.isReleasing || subtractBytes(position, l.host.getLogRetention()/releasesPerRetention) <= l.released {
+	damageEnd := l.host.config.Log.GetDamageEnd()
+	discardsDamage := l.released < damageEnd && damageEnd <= position
+	if l.isReleasing || !discardsDamage && subtractBytes(position, l.host.getLogRetention()/releasesPerRetention) <= l.released {
 		return 0, false
 	}
 	l.released, l.isReleasing = position, true

@@ -19,16 +19,20 @@ const (
 // raftStorage is the raft.Storage of a RawNode that starts at the index of applied.
 type raftStorage struct {
 	*store
-	applied     *wire.ReplicaState
-	reserveSend func(index uint64) bool
+	applied         *wire.ReplicaState
+	reserveSend     func(index uint64) bool
+	readForFollower func(index uint64) []*raftpb.Entry
 }
 
 // Entries implements raft.Storage. Raft sends at most an empty append if the result for a follower is empty.
 func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	if isForFollower := !s.omitsLargeData && !s.isStartingCampaign; isForFollower && !s.reserveSend(low) {
+	if isForFollower := !s.omitsLargeData && !s.isStartingCampaign; !isForFollower {
+		return s.store.Entries(low, high, maxSize)
+	}
+	if !s.reserveSend(low) {
 		return nil, nil
 	}
-	return s.store.Entries(low, high, maxSize)
+	return s.listEntries(low, high, maxSize, s.readForFollower)
 }
 
 // InitialState implements raft.Storage.
@@ -45,7 +49,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 func (r *replica) startRaft() {
 	r.raft = mustSucceed(raft.NewRawNode(&raft.Config{
 		ID:      r.id,
-		Storage: raftStorage{r.store, r.applied, r.reserveSend},
+		Storage: raftStorage{r.store, r.applied, r.reserveSend, r.readEntriesForFollower},
 		Applied: r.applied.AppliedIndex,
 		// Only a leader is ticked, so ElectionTick is the period of its quorum check.
 		ElectionTick:              r.getQuorumCheckTicks(),

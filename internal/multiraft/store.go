@@ -217,6 +217,11 @@ func (s *store) findOldestRecord(index uint64, end wal.Position) wal.Position {
 
 // Entries implements raft.Storage. The entries outside the cache are durable, as wal.Log.Read requires.
 func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	return s.listEntries(low, high, maxSize, s.readEntries)
+}
+
+// listEntries is Entries with read in place of readEntries. The result ends before an index for which read returns nil.
+func (s *store) listEntries(low, high, maxSize uint64, read func(index uint64) []*raftpb.Entry) ([]*raftpb.Entry, error) {
 	if low <= s.baseIndex {
 		return nil, raft.ErrCompacted
 	}
@@ -243,7 +248,9 @@ func (s *store) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		case readCount == maxReadsPerCall:
 			return entries, nil
 		default:
-			source = s.readEntries(index)
+			if source = read(index); source == nil {
+				return entries, nil
+			}
 			readCount++
 		}
 		entries = append(entries, source[0])
@@ -266,9 +273,14 @@ func (s *store) listEntryTypes(low, high uint64) []*raftpb.Entry {
 
 // readEntries returns the entry at index and those that follow it in its record.
 func (s *store) readEntries(index uint64) []*raftpb.Entry {
+	return s.decodeRecord(index, s.log.Read(s.locate(index).position))
+}
+
+// decodeRecord is readEntries for the record that holds index.
+func (s *store) decodeRecord(index uint64, encoded []byte) []*raftpb.Entry {
 	position := s.locate(index).position
 	record := &wire.LogRecord{}
-	err := record.UnmarshalVTUnsafe(s.log.Read(position))
+	err := record.UnmarshalVTUnsafe(encoded)
 	if err != nil || record.Space != s.getLogSpace() || index-record.FirstIndex >= uint64(len(record.Entries)) {
 		panic(fmt.Sprintf("log record at position %d lacks entry %d of group %d (decoding error: %v)", position, index, s.group, err))
 	}

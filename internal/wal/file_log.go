@@ -57,6 +57,7 @@ type FileLog struct {
 	recordEnd        Position // The end of the last record. Only sync markers follow it.
 	durable          Position
 	released         Position   // The segments that end at or below it can be recycled.
+	lastDamaged      Position   // In the last segment that is known to be damaged, or 0.
 	segments         []*segment // In position order, never empty. All but the last are completely durable.
 	freeSegments     []*segment // Released segments and a new file, which await use.
 	needsFreeSegment bool       // The latest segment took the last free segment, or found none.
@@ -198,12 +199,28 @@ func (l *FileLog) EndBatch() {
 
 // Read implements Log. It panics if position is not durable or its segment is released.
 func (l *FileLog) Read(position Position) []byte {
+	record, err := l.readRecord(position)
+	l.check(err)
+	return record
+}
+
+// TryRead implements Log. It panics as Read does.
+func (l *FileLog) TryRead(position Position) ([]byte, error) {
+	record, err := l.readRecord(position)
+	if errors.Is(err, ErrCorrupt) {
+		l.recordDamage(position)
+		return nil, l.describeError(err)
+	}
+	l.check(err)
+	return record, nil
+}
+
+func (l *FileLog) readRecord(position Position) ([]byte, error) {
 	segment := l.acquireSegment(position)
 	defer segment.readers.Done()
 	l.check(segment.acquireFile(l.config.FileSystem))
 	record, err := segment.readRecord(l.codec, position)
-	l.check(errors.Join(err, segment.releaseFile()))
-	return record
+	return record, errors.Join(err, segment.releaseFile())
 }
 
 func (l *FileLog) acquireSegment(position Position) *segment {

@@ -1,7 +1,7 @@
 // Package wal is the write-ahead log that all replicas of a node share: checksummed records in
 // recycled segment files with group sync, or a deterministic in-memory equivalent for tests.
 //
-// Operations other than Verify return no errors. A node cannot continue after a failed write or sync, so the log
+// Operations other than TryRead and Verify return no errors. A node cannot continue after a failed write or sync, so the log
 // reports one to the failure handler that it was opened with, which does not return.
 package wal
 
@@ -28,6 +28,11 @@ type Log interface {
 	Sync(done func())
 	// Read returns a record that is durable and not released. It may block on the disk.
 	Read(position Position) []byte
+	// TryRead is Read, except that it returns an ErrCorrupt for a damaged record. The log stays usable.
+	TryRead(position Position) ([]byte, error)
+	// GetDamageEnd returns the position whose Release discards the damaged records that TryRead or Verify has found.
+	// It is 0 without such records, and for a moment after the discovery of one.
+	GetDamageEnd() Position
 	// Verify reads all that is durable and retained from the device, and returns an ErrCorrupt at damage. It blocks on the disk,
 	// and the log stays usable after any result.
 	Verify() error

@@ -179,6 +179,12 @@ func (m *Memory) Read(position Position) []byte {
 	return bytes.Clone(m.records[index].data)
 }
 
+// TryRead implements Log.
+func (m *Memory) TryRead(position Position) ([]byte, error) { return m.Read(position), nil }
+
+// GetDamageEnd implements Log.
+func (m *Memory) GetDamageEnd() Position { return 0 }
+
 // Release implements Log. Half of the released records stay, for Crash to bring back.
 func (m *Memory) Release(position Position) {
 	m.mutex.Lock()

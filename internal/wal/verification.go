@@ -58,7 +58,10 @@ func (l *FileLog) verifySegment(position, end Position) (next Position, err erro
 	if err != nil {
 		return 0, err
 	}
-	return end, errors.Join(segment.verifyFrames(l.codec, bufio.NewReaderSize(file, verificationBufferSize), end), file.Close())
+	if err = segment.verifyFrames(l.codec, bufio.NewReaderSize(file, verificationBufferSize), end); errors.Is(err, ErrCorrupt) {
+		l.recordDamage(segment.start)
+	}
+	return end, errors.Join(err, file.Close())
 }
 
 // verifyFrames reads the frames below end from reader, which is at the start of the file. It holds no record in memory.

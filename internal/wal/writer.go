@@ -12,6 +12,7 @@ type writeGroup struct {
 	segment   *segment
 	needsSync bool
 	isFinal   bool
+	isDamaged bool // segment has a damaged record.
 }
 
 func (l *FileLog) runWriter() {
@@ -34,7 +35,7 @@ func (l *FileLog) takeGroup(group *writeGroup) {
 	group.waiters, l.waiters = l.waiters, group.waiters[:0]
 	group.start = l.end - Position(group.frames.getSize())
 	group.segment = l.segments[len(l.segments)-1]
-	group.isFinal = l.isClosing
+	group.isFinal, group.isDamaged = l.isClosing, l.lastDamaged >= group.segment.start
 	group.needsSync = l.recordEnd > l.durable && (len(group.waiters) > 0 || group.isFinal)
 }
 
@@ -42,7 +43,7 @@ func (l *FileLog) commitGroup(group *writeGroup) {
 	l.check(group.frames.writeTo(group.segment, group.start))
 	end := group.start + Position(group.frames.getSize())
 	group.frames.reset()
-	isSegmentFull := int64(end-group.segment.start) >= l.getSegmentSize()
+	isSegmentFull := group.isDamaged || int64(end-group.segment.start) >= l.getSegmentSize()
 	if group.needsSync || isSegmentFull {
 		l.check(group.segment.sync())
 		if l.checksTruncation.Load() {
