@@ -17,3 +17,4 @@ the client's own router decides whether the shard is reachable. Forwarding resum
 clients had one `Update` fail at its deadline of 10 s, and none afterward. In a real outage, a client that only writes now connects to the shard's nodes, as one that reads did before.
 
 **Tests.** `TestCommitBypassesADelegateThatCannotReachItsShard` and `TestCommitIsNotDelegatedIfTheDelegateCannotReachOneOfItsShards` failed before.
+`TestFirstForwardedReadBypassesADelegateThatCannotReachItsShard` is an expected failure for the call before the detection.

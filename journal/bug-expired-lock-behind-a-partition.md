@@ -13,6 +13,6 @@ and returns the decision as a `Finalize`. That gives a client no new authority: 
 
 **Cost.** In an outage of the primary's shard, a client with such waiters sends it at most 64 requests, and none once it has found that shard unreachable. It then pings the shard, as after any other call.
 
-**Not covered.** A lock without a waiter stays until the partition ends, and a `SkipLocked` scan skips its key. A secondary whose key for proofs differs from the primary's refuses the `Finalize`.
+**Not covered.** A lock without a waiter stays until the partition ends, and a `SkipLocked` scan skips its key (`TestSkipLockedScanPassesNoExpiredLockWithoutALinkBetweenItsShards`, an expected failure). A secondary whose key for proofs differs from the primary's refuses the `Finalize`.
 
 **Tests.** `TestExpiredLockIsResolvedWithoutALinkBetweenItsShards` and the other two in `unresolved_lock_test.go` fail without the fix. They run whole nodes in virtual time.

@@ -16,7 +16,7 @@ members of the crowded zone first. Four replicas would not help: a, a, b and c a
 **Two gaps of that fix,** found by an independent tester (a model):
 
 - It counted dead nodes, so in zones a, a, a, b, b and c the replacement of a node of b went to a. The rule now also applies to the nodes that remain
-  (`TestReplacementOfADeadNodeGivesNoZoneAMetadataMajority`). While the only other node of a zone is full, a replacement can still go to the crowded one.
+  (`TestReplacementOfADeadNodeGivesNoZoneAMetadataMajority`). While the only other node of a zone is full, a replacement can still go to the crowded one (`TestReplacementBesideAFullNodeGivesNoZoneAMetadataMajority`, an expected failure).
 - The previous release's `status` never called the smaller group ready, which stalled a rolling upgrade. The rule now starts at cluster version 5 (`TestMetadataGroupKeepsItsSizeBeforeVersion5`).
 
 **A third gap,** found by the next independent tester (a model): the rule needed 5 remaining nodes, so after a second death the group grew again, to a, a, b and c.

@@ -26,7 +26,7 @@ The previous release uses the field in the same ways, so the change needs no clu
 
 **Cost.** One change of the map per 550 billion timestamps.
 
-**Limits.** They have no test.
+**Limits.** The first has an expected failure, `TestOracleRepeatsNoTimestampAfterARecoveryFromALongStoppedNode`. The others have no test.
 
 - The skip is an allowance and no proof: the oracle must have advanced by less than about 2.9 x 2^50 since the survivors' newest map or record floor, which is 145 days at a million timestamps per second.
 - If no replica of any group survives, and the previous release has always led the metadata group, the skip counts from the last recovery. No commit is then left for a read to miss.

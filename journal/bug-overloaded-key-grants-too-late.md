@@ -11,4 +11,5 @@ The same load commits 70 times. A function of 600 ms, which had the collapse bef
 
 **Cost.** After a function has stalled once, its rerun may be refused at half of its remaining time instead of three quarters. A function above a third of its timeout can still get grants that it cannot use.
 
-**Test.** `TestRerunLeavesTheQueueWhileItsFunctionCouldStillFinish`.
+**Test.** `TestRerunLeavesTheQueueWhileItsFunctionCouldStillFinish`. `TestOverloadedKeyKeepsItsRateWithAFunctionAboveAThirdOfItsTimeout` is an expected failure:
+in 20 s of virtual time, that load commits 42 times with a function of 450 ms, and twice with one of 700, 800 or 900 ms. No fix of that was attempted.

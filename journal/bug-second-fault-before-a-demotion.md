@@ -24,4 +24,4 @@ and that case is [fixed](bug-hung-voter-blocks-an-election.md).
 So a group can resume either after this fault or after a restart beside a dead node, not both. A time limit on either side only divides the cases: nodes 1 and 3 could serve
 after a silence of T if node 2 refused a restarted node 1 after T. Every longer reboot or power loss beside a dead node would then need `recover`, and safety would depend on two clocks.
 
-**Tests.** `TestGroupResumesAfterARestartBeforeADemotion` and `TestDemotedVoterReturnsInPlaceOfADeadOne` are expected failures. So is `TestGroupResumesAfterAPauseBeforeADemotion`. A stop of all nodes during a promotion has no such test.
+**Tests.** `TestGroupResumesAfterARestartBeforeADemotion` and `TestDemotedVoterReturnsInPlaceOfADeadOne` are expected failures. So is `TestGroupResumesAfterAPauseBeforeADemotion`. So is `TestGroupResumesAfterAStopOfAllNodesDuringAPromotion`, in which the promoted node stays down.
