@@ -11,10 +11,10 @@ included the logs, which a frozen node describes only after its writes have fini
 **Fix.**
 
 - A revocation is answered without logs. The takeover never read them, and the answer never waited for the identity to be durable, so its proof is unchanged. This covers `kill -9`.
-- At its timeout or a signal, a command that has sent no start withdraws its freeze (`Run.Interrupt`). This also covers cluster version 4, which has no takeover, and a survivor that is down.
+- At its timeout or a signal, a command that has sent no start withdraws its freeze (`Run.Interrupt`). It does so only at cluster version 4, which has no takeover.
 
-**Tests.** `TestKilledRecoverIsUndoneBesideAHungDisk` and `TestInterruptedRecoverWithdrawsItsFreeze`. Both failed before. There was no failed attempt.
+**Tests.** `TestKilledRecoverIsUndoneBesideAHungDisk` and `TestInterruptedRecoverWithdrawsItsFreezeAtVersion4`. Both failed before. The first fix withdrew at every version, which [blocked the takeover](bug-withdrawn-freeze-blocks-the-takeover.md).
 
-**Cost.** The command can end up to 5 s after its timeout or the first signal.
+**Cost.** At version 4, the command can end up to 5 s after its timeout or the first signal.
 
-**What remains.** A command that nobody interrupts still freezes the cluster for 2 minutes beside a hung disk, and then fails. A disk that hangs after the start needs an operator, as a survivor that stays down does.
+**What remains.** A command that nobody interrupts still freezes the cluster for 2 minutes beside a hung disk, and then fails. A disk that hangs after the start needs an operator, as a survivor that stays down does (`TestClusterResumesIfADiskHangsAfterTheStartOfAGeneration`).

@@ -2,7 +2,7 @@
 
 | option | verdict |
 | --- | --- |
-| The command handles its signals, and cleans up. | It misses `kill -9`, a lost terminal machine and a broken network. It was [added later](bug-interrupted-recover-stays-frozen-beside-a-hung-disk.md) for the freeze. |
+| The command handles its signals, and cleans up. | It misses `kill -9`, a lost terminal machine and a broken network. It was [added later](bug-interrupted-recover-stays-frozen-beside-a-hung-disk.md) for the freeze, [only at version 4](bug-withdrawn-freeze-blocks-the-takeover.md). |
 | A promise expires. | Unsafe: the node would continue a generation that another survivor has left. |
 | A node repeats the command with its flags. | An operator who interrupts `--accept-data-loss` may have changed their mind, and the nodes in `--lost` may have returned. |
 | A node undoes the run if it can, and otherwise runs a `recover` without flags. | Chosen. |
@@ -25,4 +25,5 @@ The operator must still repeat the command in these cases, for which `status` sa
 
 - The cluster is at version 4, or the command is of the previous release.
 - The run had started a generation with a possible loss, or one that needs a confirmation again (`TestClusterResumesAfterARestartDuringTheStartOfAGeneration`).
+- A survivor has missed a withdrawal, and another has restarted since.
 - A survivor has lost its disk or stays down, so nobody knows whether it had started.

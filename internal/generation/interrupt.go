@@ -3,12 +3,14 @@ package generation
 // withdrawalTimeout bounds the wait of an interrupted run. A node resumes on receipt of the withdrawal, and only its answer needs the disk.
 const withdrawalTimeout = 2 * attemptTimeout
 
-// Interrupt is Cancel, except that a run between its freeze and its start first releases the survivors, for up to withdrawalTimeout.
+// Interrupt is Cancel, except that a run that allows no takeover first releases the survivors, for up to withdrawalTimeout,
+// if it is between its freeze and its start. A takeover needs the promises: if a survivor missed the withdrawal, it could not tell
+// a node that has withdrawn and restarted from one that has lost its disk.
 //
 // That is safe because r.plan is set before the first start request, and a cancelled run sends none. The withdrawal is a Run
 // of its own, so that a late answer to the freeze continues nothing.
 func (r *Run) Interrupt(cause error) {
-	if r.done == nil || r.promise == nil || r.plan != nil {
+	if r.done == nil || r.promise == nil || r.plan != nil || r.allowsTakeover() {
 		r.Cancel(cause)
 		return
 	}

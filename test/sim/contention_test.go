@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/keyspace"
 )
@@ -19,9 +20,13 @@ const contentionRoundTrip = time.Millisecond
 var contentionSeed = flag.Uint64("contention-seed", 1, "seed of the tests of contended keys")
 
 func startContentionCluster(t *testing.T) *simulation {
+	return startContentionClusterAtVersion(t, clusterversion.Latest)
+}
+
+func startContentionClusterAtVersion(t *testing.T, clusterVersion uint32) *simulation {
 	s := newSimulation(*contentionSeed, nil)
 	s.settings = settings{
-		nodeCount: 3, shardCount: 8, loopCount: 1, memoryLimit: 64 << 20,
+		nodeCount: 3, shardCount: 8, loopCount: 1, memoryLimit: 64 << 20, clusterVersion: clusterVersion,
 		versionRetention: time.Minute, outcomeRetention: time.Hour, reportInterval: time.Second, replaceAfter: time.Hour,
 	}
 	s.network.minLatency, s.network.latency = contentionRoundTrip/4, contentionRoundTrip/2

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ func (s *simulation) createCluster() error {
 	}
 	s.operator = s.startClient()
 	clusterMap := placement.CreateMap("simulated", nodes, s.settings.shardCount)
-	clusterMap.ClusterVersion = clusterversion.Latest
+	clusterMap.ClusterVersion = cmp.Or(s.settings.clusterVersion, clusterversion.Latest)
 	for _, request := range []*wire.AdminRequest{
 		{Body: &wire.AdminRequest_PrepareCluster{PrepareCluster: &wire.PrepareClusterRequest{ClusterMap: clusterMap}}},
 		{Body: &wire.AdminRequest_ActivateCluster{ActivateCluster: &wire.ActivateClusterRequest{ClusterId: clusterMap.ClusterId}}},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/generation"
 )
 
@@ -20,8 +21,8 @@ func (s *simulation) countFrozenNodes() (frozenCount int) {
 }
 
 // freezeBesideSlowDisk starts a run beside a machine whose syncs take syncDelay, and returns once all machines are frozen.
-func freezeBesideSlowDisk(t *testing.T, syncDelay time.Duration, done func(generation.Result, error)) (*simulation, *generation.Run) {
-	s := startContentionCluster(t)
+func freezeBesideSlowDisk(t *testing.T, clusterVersion uint32, syncDelay time.Duration, done func(generation.Result, error)) (*simulation, *generation.Run) {
+	s := startContentionClusterAtVersion(t, clusterVersion)
 	restarted, slow := s.machines[0], s.machines[2]
 	slow.syncDelay, slow.flushDelay = syncDelay, syncDelay
 	restarted.killProcess()
@@ -38,11 +39,11 @@ func freezeBesideSlowDisk(t *testing.T, syncDelay time.Duration, done func(gener
 	return s, run
 }
 
-func TestInterruptedRecoverWithdrawsItsFreeze(t *testing.T) {
+func TestInterruptedRecoverWithdrawsItsFreezeAtVersion4(t *testing.T) {
 	for name, syncDelay := range map[string]time.Duration{"slow disk": 500 * time.Millisecond, "hung disk": 1000 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			var errs []error
-			s, run := freezeBesideSlowDisk(t, syncDelay, func(_ generation.Result, err error) { errs = append(errs, err) })
+			s, run := freezeBesideSlowDisk(t, clusterversion.Base, syncDelay, func(_ generation.Result, err error) { errs = append(errs, err) })
 			run.Interrupt(errCancelled)
 			require.True(t, s.scheduler.AdvanceUntil(10*time.Second, func() bool { return len(errs) > 0 }))
 			require.ErrorIs(t, errs[0], errCancelled)
@@ -55,7 +56,7 @@ func TestInterruptedRecoverWithdrawsItsFreeze(t *testing.T) {
 }
 
 func TestKilledRecoverIsUndoneBesideAHungDisk(t *testing.T) {
-	s, run := freezeBesideSlowDisk(t, 1000*time.Hour, func(generation.Result, error) {})
+	s, run := freezeBesideSlowDisk(t, clusterversion.Latest, 1000*time.Hour, func(generation.Result, error) {})
 	run.Cancel(errCancelled)
 	require.True(t, s.scheduler.AdvanceUntil(time.Minute, func() bool { return s.countFrozenNodes() == 0 }))
 }

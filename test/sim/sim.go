@@ -40,6 +40,7 @@ type settings struct {
 	reportInterval, replaceAfter  time.Duration
 	loopCount                     int
 	timing                        multiraft.Timing
+	clusterVersion                uint32 // 0 selects clusterversion.Latest.
 }
 
 // shortestVersionRetention is less than the duration of some final transactions.
