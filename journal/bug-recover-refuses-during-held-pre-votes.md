@@ -13,4 +13,7 @@ It does not wait if a confirmation would clear no shard, or if a refused shard l
 
 **Test.** `TestRecoverWaitsForHeldPreVotes` failed before.
 
-**Cost and limit.** Such a run takes up to 13 s longer. With `--accept-data-loss` or `--close-lossy-shards` it does not wait, and counts those shards as lossy.
+**Incomplete first fix.** A run with `--accept-data-loss` or `--close-lossy-shards` did not wait. A second tester (a model) of `recover` saw it report a possible loss from timestamp 0 where nothing was lost.
+It now waits too, and the test has a case for each flag, both of which failed before.
+
+**Cost.** Such a run takes up to 13 s longer.

@@ -147,12 +147,12 @@ func (r *Run) checkPlan() {
 		return
 	}
 	generation := max(r.findLatestGeneration()+1, uint64(max(r.config.Time.UnixMilli(), 0))*generationsPerSecond/1000)
-	var refusal *DataLossError
-	switch plan, err := r.makePlan(generation); {
+	plan, err := r.makePlan(generation)
+	switch electionWait := r.getElectionWait(generation); {
 	case generation > keyspace.MaxGeneration:
 		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
-	case errors.As(err, &refusal) && !r.hasInspectedTwice:
-		r.config.Loop.After(r.getElectionWait(refusal, generation), func() { r.continueWith(r.inspectAgain)(nil) })
+	case !r.hasInspectedTwice && (errors.As(err, new(*DataLossError)) || err == nil && electionWait > 0):
+		r.config.Loop.After(electionWait, func() { r.continueWith(r.inspectAgain)(nil) })
 	case err != nil:
 		r.finish(err)
 	case r.config.IsDryRun:

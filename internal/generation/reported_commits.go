@@ -29,17 +29,21 @@ func (r *Run) lacksReportedCommit(shard GroupPlan) bool {
 	})
 }
 
-// getElectionWait returns the time after which the shards of refusal that hold their pre-votes may have elected leaders, which
-// proves their replicas intact. It is 0 if none holds any, or if no election could withdraw refusal.
-func (r *Run) getElectionWait(refusal *DataLossError, generation uint64) time.Duration {
+// getElectionWait returns the time after which the lossy shards of the latest plan that hold their pre-votes may have elected leaders,
+// which proves their replicas intact. It is 0 if none holds any, or if no election could make them lossless.
+func (r *Run) getElectionWait(generation uint64) time.Duration {
+	lossyShards := r.result.LossyShards
+	if len(lossyShards) == 0 || len(r.listUnconfirmedNodes(r.planWithConfirmation(generation, r.confirmedNodeIDs))) == 0 {
+		return 0
+	}
 	plan := r.planWithConfirmation(generation, listNodeIDs(r.survivors))
-	if len(refusal.UnconfirmedNodes) == 0 || slices.ContainsFunc(refusal.Shards, func(shard keyspace.GroupID) bool { return r.lacksReportedCommit(plan.Groups[shard]) }) {
+	if slices.ContainsFunc(lossyShards, func(shard keyspace.GroupID) bool { return r.lacksReportedCommit(plan.Groups[shard]) }) {
 		return 0
 	}
 	var wait time.Duration
 	for _, node := range r.survivors {
 		for _, replica := range r.inspections[node.Id].Report.Replicas {
-			if hold := time.Duration(replica.Status.PreVoteHoldNs); hold > 0 && slices.Contains(refusal.Shards, replica.Status.Group) {
+			if hold := time.Duration(replica.Status.PreVoteHoldNs); hold > 0 && slices.Contains(lossyShards, replica.Status.Group) {
 				wait = max(wait, hold+electionDelay)
 			}
 		}

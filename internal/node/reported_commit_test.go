@@ -206,22 +206,28 @@ func TestRecoverAcceptsALaggingReplicaBesideACommitOfAMetadataReplica(t *testing
 
 // All voters of the shard have just restarted, and hold their pre-votes because the metadata group has no quorum.
 func TestRecoverWaitsForHeldPreVotes(t *testing.T) {
-	const nodeCount = 5
-	c := startCluster(t, nodeCount, 1, Config{})
-	c.writeValue("value")
-	var lostNumbers []int
-	for number := 1; number <= nodeCount; number++ {
-		c.stopNode(number)
-	}
-	for number := 1; number <= nodeCount; number++ {
-		if slices.Contains(c.getNode(1).ClusterMap().Groups[1].NodeIds, uint32(number)) {
-			c.restartNode(number)
-		} else {
-			lostNumbers = append(lostNumbers, number)
-		}
-	}
-	c.scheduler.Advance(3 * time.Second)
+	for name, config := range map[string]generation.Config{"no flag": {}, "accepted loss": {AcceptsDataLoss: true}, "closed shards": {ClosesLossyShards: true}} {
+		t.Run(name, func(t *testing.T) {
+			const nodeCount = 5
+			c := startCluster(t, nodeCount, 1, Config{})
+			c.writeValue("value")
+			var lostNumbers []int
+			for number := 1; number <= nodeCount; number++ {
+				c.stopNode(number)
+			}
+			for number := 1; number <= nodeCount; number++ {
+				if slices.Contains(c.getNode(1).ClusterMap().Groups[1].NodeIds, uint32(number)) {
+					c.restartNode(number)
+				} else {
+					lostNumbers = append(lostNumbers, number)
+				}
+			}
+			c.scheduler.Advance(3 * time.Second)
 
-	require.NoError(t, c.tryRecoverUnconfirmed(lostNumbers...))
-	require.Equal(t, "value", c.readValue())
+			result, err := c.finishRecovery(c.startRecovery(config, lostNumbers...))
+			require.NoError(t, err)
+			require.Empty(t, result.LossyShards)
+			require.Equal(t, "value", c.readValue())
+		})
+	}
 }
