@@ -7,10 +7,11 @@
 - Cost: a new voter may be up to 2 s behind. If a move then removes a near voter, commits wait for that backlog once.
 - Tests, which failed before at round trips of 250 ms and 1 s, and with syncs of 125 and 500 ms: `TestDemotedReplicaWithAConstantLagIsPromotedUnderLoad`, `TestMoveToANodeWithAConstantLagEndsUnderLoad`, `TestStoppingNodeIsDemotedBesideAVoterWithAConstantLag`. `TestDemotedReplicaWithAHungDiskIsNotPromotedByANewLeader` guards the other direction.
 
-## A lag above 2 s
+## A lag above 2 s: open
 
-- An audit of the known bugs turned this limit of the first fix into `TestDemotedReplicaThatLagsByOverTwoSecondsIsPromotedUnderLoad`, which failed.
-- Cause: a voter keeps its vote at such a lag, but a demoted one could not regain it.
-- Fix: a demoted replica is also promoted once it no longer catches up: two consecutive rounds exceed 2 s, and the second is not shorter (`hasSteadyLag`). The number of voters must be even, so the majority does not grow. `status` and `/readyz` still report the lag.
-- Cost: the rejoin of another voter then needs the lagging one, as if that had never been demoted.
-- Limit: at rounds above 10 s, which `status` reports as stalled, that cost is minutes, so the replica stays a learner (`TestDemotedReplicaThatLagsByOverTenSecondsIsPromotedUnderLoad`). A new learner of a move still needs a lag of at most 2 s.
+- A node that lags by over 2 s throughout stays a learner, and `status` lists it as lagging. A voter keeps its vote at such a lag. The expected failure is `TestDemotedReplicaThatLagsByOverTwoSecondsIsPromotedUnderLoad`.
+- Failed attempt (e3cf27bc, reverted): also promote a demoted replica after two consecutive rounds of 2 to 10 s, the second not shorter than the first.
+- Why it failed: every replica that is slower than the load meets that condition while its lag grows, and nothing demotes a voter that keeps acknowledging. The rejoin of another voter then waits for the whole backlog.
+  An independent tester (a model) showed it with 400 kB/s of writes and a link of 280 kB/s: a restart of a fast node stopped the shard for 23 s after one minute and 83 s after three, against under 3 s without the change.
+- Not tried: a bound on the growth, which would not cover a load that rises after the promotion, and the demotion of a voter for its lag, which is a new design.
+- Regression test: `TestVoterRestartsBesideADemotedReplicaWithAGrowingLag`.

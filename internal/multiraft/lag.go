@@ -22,8 +22,6 @@ type lagTracker struct {
 	lag        wire.FollowerLag
 	roundIndex uint64
 	roundTicks int
-	// lastRoundTicks and previousRoundTicks are the durations of the latest finished round, and of the one before it.
-	lastRoundTicks, previousRoundTicks int
 	// ticksSinceProgress counts from the last event that needed the peer's disk, or that was not the peer's to delay.
 	ticksSinceProgress  int
 	hasSnapshotTimedOut bool // A transfer has exceeded snapshotAckTimeout since the last recordProgress.
@@ -57,17 +55,8 @@ func (r *replica) tickLag(p *peer, matchIndex uint64) {
 	if t.roundTicks <= r.worker.config.Timing.countTicks(maxLag) || matchIndex >= r.store.commit {
 		t.lag = wire.FollowerLag_LAG_NONE
 	}
-	t.previousRoundTicks, t.lastRoundTicks = t.lastRoundTicks, t.roundTicks
 	t.roundIndex, t.roundTicks = r.store.commit, 0
 	t.recordProgress()
-}
-
-// hasSteadyLag reports whether p has finished a round at this tick, and no longer catches up: that round and the one before
-// it exceeded maxLag, and the later was not shorter. A peer with rounds above stallTimeout would mainly delay the rejoin of another voter.
-func (r *replica) hasSteadyLag(p *peer) bool {
-	t, timing := &p.lagTracker, r.worker.config.Timing
-	return t.roundTicks == 0 && t.previousRoundTicks > timing.countTicks(maxLag) &&
-		t.lastRoundTicks >= t.previousRoundTicks && t.lastRoundTicks <= timing.countTicks(stallTimeout)
 }
 
 // getLag counts a demoted peer as lagging, so that neither its node nor the cluster is ready before its promotion.

@@ -9,11 +9,11 @@ import (
 )
 
 // See journal/bug-lagging-learner-is-never-promoted.md.
-func TestDemotedReplicaThatLagsByOverTenSecondsIsPromotedUnderLoad(t *testing.T) {
+func TestDemotedReplicaThatLagsByOverTwoSecondsIsPromotedUnderLoad(t *testing.T) {
 	c := startCluster(t, 1, Timing{}, 3, threeNodes)
 	c.crash(3)
 	c.waitUntilDemoted()
-	c.getNode(3).syncDelay = 12 * time.Second
+	c.getNode(3).syncDelay = 2500 * time.Millisecond
 	c.startSteadyWrites()
 	c.start(3)
 	isPromoted := func() bool { return len(c.getReplica(1, 0).applied.Demoted) == 0 }

@@ -57,27 +57,6 @@ func TestDemotedReplicaWithAConstantLagIsPromotedUnderLoad(t *testing.T) {
 	})
 }
 
-func TestDemotedReplicaThatLagsByOverTwoSecondsIsPromotedUnderLoad(t *testing.T) {
-	for _, syncDelay := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 4 * time.Second} {
-		t.Run(fmt.Sprint("syncs of ", syncDelay), func(t *testing.T) {
-			c := startCluster(t, 1, Timing{}, 3, threeNodes)
-			c.crash(3)
-			c.waitUntilDemoted()
-			c.getNode(3).syncDelay = syncDelay
-			c.startSteadyWrites()
-			c.start(3)
-			leader := c.getReplica(1, 0)
-			isDemoted := func() bool { return len(leader.applied.Demoted) > 0 }
-			c.waitUntil(time.Minute, func() bool { return !isDemoted() })
-			require.False(t, c.advanceUntil(time.Minute, isDemoted), "node 3 was demoted again")
-
-			c.crash(2)
-			lastIndex := leader.store.lastIndex()
-			c.waitUntil(time.Minute, func() bool { return leader.store.commit > lastIndex })
-		})
-	}
-}
-
 func TestMoveToANodeWithAConstantLagEndsUnderLoad(t *testing.T) {
 	forEachConstantLag(t, func(t *testing.T, setLag func(*testCluster, uint32)) {
 		c := startCluster(t, 1, Timing{}, 4, threeNodes)

@@ -55,7 +55,7 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		}
 	}
 	for _, p := range peers {
-		if r.shouldPromote(p) {
+		if r.isLearner(p.id) && p.isKeepingUp() && !r.hasFailedDisk(p.id) {
 			return raftpb.ConfChangeAddNode, p.id
 		}
 	}
@@ -70,15 +70,6 @@ func (r *replica) planChange(desired []uint32) (raftpb.ConfChangeType, uint64) {
 		return 0, 0
 	}
 	return raftpb.ConfChangeRemoveNode, surplus.id
-}
-
-// shouldPromote also accepts a demoted replica with a steady lag, which would not have been demoted for that lag. One more voter
-// does not enlarge the majority of an even number, so commits wait for it only if another voter fails, and they would otherwise stop.
-func (r *replica) shouldPromote(p *peer) bool {
-	if !r.isLearner(p.id) || r.hasFailedDisk(p.id) {
-		return false
-	}
-	return p.isKeepingUp() || r.isDemoted(p.id) && len(r.applied.Voters)%2 == 0 && p.isInService() && r.hasSteadyLag(p)
 }
 
 // hasQuorumWithout reports whether the responsive voters can commit without excluded. Otherwise its
