@@ -6,9 +6,14 @@
 
 **Fix.** A node closes the connection of a `client` or `admin` certificate when any certificate of its chain expires.
 
-**Nodes.** The first fix left their connections open, so that `status` could relay the report of an expired node. A stolen node key therefore outlasted its certificate. Now both sides of every connection close it at the expiry of the other's chain.
+**Open: nodes.** Connections between nodes stay. A node with an expired certificate blocks itself, and `status` learns that only through them.
+So an open connection of a stolen node key outlasts its certificate (`TestConnectionEndsWithItsNodeCertificate`, an expected failure).
 
-**Cost.** The connections from before a renewal reconnect once, at the old expiry. `status` shows an expired node as down, with the handshake's error, unless its connections have an earlier certificate that is still valid.
-With three real nodes whose certificates expired together, two of them renewed, none of 145 puts failed or took 500 ms, and a watch printed all. The third was healthy 6 s after its SIGHUP.
+**Failed attempt** (8cdf3812, reverted except for the [end of waits at the CA's expiry](bug-wait-outlasts-an-expired-client-certificate.md)). Both sides closed every connection at the expiry of the other's chain. An independent tester (a model) found two regressions:
 
-**Tests.** `TestConnectionEndsWithItsClientCertificate`, `TestConnectionEndsWithItsNodeCertificate`, `TestDialedConnectionEndsWithTheCertificateOfItsNode`.
+- The report of an expired node no longer arrived. `status` took it for dead, and advised the irreversible `node remove` or `recover --lost` instead of a renewal.
+- Its peers disconnected it, but its HTTP and gRPC clients stayed connected, and each of their calls failed.
+
+Another attempt needs `status` to recognize the handshake's error, and the expired node to close its accepted connections.
+
+**Tests.** `TestConnectionEndsWithItsClientCertificate`, and `TestExpiredNodesKeepTheirGatewayAndStatusAdvisesRenewal` for both regressions.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -14,41 +13,24 @@ import (
 	"github.com/primakv/primakv/internal/security"
 )
 
-// getPeerExpiry returns the earliest expiry in the verified chain of the peer, or false if connection has none.
-func getPeerExpiry(connection net.Conn) (time.Time, bool) {
+// closeAtCertificateExpiry ends the rights of a client or an administrator with its certificate chain. connection wraps s, and
+// has finished its handshake. A node's connections stay: it blocks itself, and its peers then relay its report to the operator.
+func (s *limitedSocket) closeAtCertificateExpiry(connection net.Conn) {
 	secured, isSecured := connection.(*tls.Conn)
 	if !isSecured {
-		return time.Time{}, false
-	}
-	chains := secured.ConnectionState().VerifiedChains
-	if len(chains) == 0 {
-		return time.Time{}, false
-	}
-	return slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, true
-}
-
-// closeAtCertificateExpiry ends the rights of the peer with its certificate chain. connection wraps s, and has finished its handshake.
-func (s *limitedSocket) closeAtCertificateExpiry(connection net.Conn) {
-	expiry, hasExpiry := getPeerExpiry(connection)
-	if !hasExpiry {
 		return
 	}
+	state := secured.ConnectionState()
+	if role := security.RoleOf(&state); role == security.RoleNode || role == security.RoleNone {
+		return
+	}
+	earliest := slices.MinFunc(state.VerifiedChains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 	s.limiter.mutex.Lock()
 	defer s.limiter.mutex.Unlock()
 	if s.expiryTimer == nil && s.owner != nil {
-		s.expiryTimer = time.AfterFunc(time.Until(expiry), func() { _ = s.Close() }) // Its owner sees the error.
+		s.expiryTimer = time.AfterFunc(time.Until(earliest.NotAfter), func() { _ = s.Close() }) // Its owner sees the error.
 	}
 }
-
-// abortAtCertificateExpiry does the same for socket, which c has dialed: the peer may send its own requests on it.
-func (c *connection) abortAtCertificateExpiry(socket net.Conn) {
-	if expiry, hasExpiry := getPeerExpiry(socket); hasExpiry {
-		timer := time.AfterFunc(time.Until(expiry), func() { c.abort(errPeerCertificateExpired) })
-		context.AfterFunc(c.ctx, func() { timer.Stop() })
-	}
-}
-
-var errPeerCertificateExpired = errors.New("the certificate with which the node accepted the connection has expired")
 
 // expiredCertificateAlert is certificate_expired of RFC 8446.
 const expiredCertificateAlert tls.AlertError = 45

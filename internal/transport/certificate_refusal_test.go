@@ -56,21 +56,3 @@ func TestRefusalOfAnExpiredNodeIsPermanentOnlyIfTheClientHasExpiredToo(t *testin
 	require.NotErrorIs(t, cause, rpc.ErrCertificateExpired)
 	require.ErrorIs(t, classifyCertificateRefusal(cause, clientTLS, afterExpiry), rpc.ErrCertificateExpired)
 }
-
-func TestDialedConnectionEndsWithTheCertificateOfItsNode(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	require.NoError(t, security.CreateCA(directory))
-	require.NoError(t, security.CreateCertificate(security.CertificateConfig{CADirectory: directory, Role: security.RoleClient}))
-	clientTLS, err := security.LoadRoleConfig(directory, security.RoleClient)
-	require.NoError(t, err)
-	require.NoError(t, security.CreateCertificate(security.CertificateConfig{
-		CADirectory: directory, Role: security.RoleNode, Hosts: []string{"127.0.0.1"}, Lifetime: 6 * time.Second,
-	}))
-	serverTLS, err := security.LoadServerConfig(directory)
-	require.NoError(t, err)
-	client := startClient(t, clientTLS, nil)
-	client.call(t, startServer(t, serverTLS, "", echoKeys).address, newRead(1, nil))
-	require.ErrorIs(t, receive(t, client.disconnects), errPeerCertificateExpired)
-	require.False(t, time.Now().Before(serverTLS.Certificates[0].Leaf.NotAfter.Add(-time.Second)))
-}

@@ -86,7 +86,6 @@ func (p *Pool) openSocket(c *connection, address string) (upgradedSocket, error)
 	if c.peerID, err = requestUpgrade(socket, reader, address, p.newUpgradeHeader(address)); err != nil {
 		return upgradedSocket{}, fmt.Errorf("%w: %w", errHandshake, classifyCertificateRefusal(err, p.config.TLS, time.Now()))
 	}
-	c.abortAtCertificateExpiry(socket)
 	return upgradedSocket{socket, reader, time.Since(start)}, nil
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/security"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // See journal/bug-connection-outlives-its-certificate.md.
@@ -46,5 +48,9 @@ func TestConnectionEndsWithItsNodeCertificate(t *testing.T) {
 	}
 	require.NoError(t, requestHealth())
 	time.Sleep(time.Until(peerConfig.Certificates[0].Leaf.NotAfter.Add(2 * time.Second)))
-	require.Error(t, requestHealth(), "the connection serves requests 2 s after the expiry of its certificate")
+	var violation error
+	if requestHealth() == nil {
+		violation = errors.New("the connection serves requests 2 s after the expiry of its certificate")
+	}
+	knownbug.Expect(t, violation)
 }
