@@ -1,4 +1,4 @@
-# A node without redundancy releases a damaged log segment
+# A node releases a damaged log segment
 
 **Found by** two independent testers (models) of `recover`; see [the earlier fix](bug-recover-trusts-an-unverified-copy.md).
 
@@ -9,8 +9,8 @@
 **Fix.** The log remembers the damage that `TryRead` or `Verify` finds, and ends that segment. At the next tick, all replicas take a checkpoint and truncate their logs through the segment,
 which the usual path then releases. The learner gets a snapshot. `internal/multiraft/log_damage.go` has the conditions:
 
-- Only a read for a follower uses `TryRead`, only for an applied entry, and only on a node with a group of fewer than three voters, including demoted ones. `Verify` runs only for `recover`. Any other node stops as before.
-- The condition is per node, because the store is: after a recovery, the learner of any other group could also destroy the only copy.
+- Only a read for a follower uses `TryRead`, and only for an applied entry. `Verify` runs only for `recover`.
+- The first version also required a group of fewer than three voters on the node, which [missed a case](bug-old-copies-count-as-redundancy.md).
 - A replica with damaged tables is not hurried, because it can take no checkpoint, and a copy of its log could read the damaged record.
 
 **Why it is safe.** It is an early compaction. No entry goes before a checkpoint covers it or it is copied, and no term or vote before the flushed checkpoint or a later record has it.
@@ -24,4 +24,4 @@ The test's first version expected the only replica to serve after a restart with
 **Cost.** One checkpoint of each replica, and snapshots for lagging followers. The first `recover` still exits with 1 for the damage, and a repeated one succeeds.
 
 **Limits.** The store is still moved aside for a damaged manifest, a deleted segment, a restart before the release, or a record whose entry is not applied or whose replica has damaged tables.
-A replica that can take no checkpoint delays the release. Pebble has no call that writes a new manifest, and that repair was not attempted.
+A replica that can take no checkpoint delays the release. `Verify` stops at the first damaged segment, so each further one takes another `recover`. Pebble has no call that writes a new manifest, and that repair was not attempted.

@@ -46,7 +46,6 @@ func (w *worker) maintainLog() {
 		r.truncateLog(end)
 		oldest = min(oldest, r.store.findOldestRecord(r.store.baseIndex, end))
 	}
-	w.host.releaser.reportRedundancy(w.index, slices.ContainsFunc(w.replicas, (*replica).lacksRedundancy))
 	w.host.releaser.report(w.index, w.loop, oldest)
 }
 

@@ -6,19 +6,12 @@ import (
 	"github.com/primakv/primakv/internal/wal"
 )
 
-// A node that reads a damaged log record stops, and its peers rebuild it. They may be unable to if one of its groups has fewer than
-// three voters, as after a recovery. Such a node instead repairs its log: all replicas take checkpoints and truncate their
+// A node cannot know whether its peers could rebuild it: after a recovery, it may have the only current copy of a group. So it
+// repairs a damaged log record that it has applied, instead of stopping: all replicas take checkpoints and truncate their
 // logs through wal.Log.GetDamageEnd, which releases the damaged segment. A follower that needs the record gets a snapshot.
 //
 // That is an early compaction, which discards only applied entries, and no record before the engine is flushed. A crash
 // before the release leaves a log that does not open, as if nothing had read the record.
-
-// minRedundantVoterCount is the size from which a group keeps a quorum without one member.
-const minRedundantVoterCount = 3
-
-func (r *replica) lacksRedundancy() bool {
-	return !r.store.isEmpty() && len(r.applied.Voters)+len(r.applied.Demoted) < minRedundantVoterCount
-}
 
 // hasIntactState reports whether a checkpoint can replace the applied entries.
 func (r *replica) hasIntactState() bool { return !r.needsRepair() && !r.machine.hasSkipped() }
@@ -34,7 +27,7 @@ func (r *replica) getLogDamageEnd() wal.Position {
 // readEntriesForFollower is store.readEntries, except that it returns nil for damage that the node repairs.
 func (r *replica) readEntriesForFollower(index uint64) []*raftpb.Entry {
 	s := r.store
-	if index > r.applied.AppliedIndex || !r.hasIntactState() || !r.lacksRedundancy() && !r.worker.host.releaser.lacksRedundancy() {
+	if index > r.applied.AppliedIndex || !r.hasIntactState() {
 		return s.readEntries(index)
 	}
 	record, err := s.log.TryRead(s.locate(index).position)

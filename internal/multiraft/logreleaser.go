@@ -19,26 +19,10 @@ type logReleaser struct {
 	oldestByLoop []wal.Position
 	released     wal.Position
 	isReleasing  bool
-
-	lacksRedundancyByLoop []bool // As of each loop's last tick. See log_damage.go.
 }
 
 func newLogReleaser(host *Host) *logReleaser {
-	loopCount := len(host.config.Loops)
-	return &logReleaser{host: host, oldestByLoop: make([]wal.Position, loopCount), lacksRedundancyByLoop: make([]bool, loopCount)}
-}
-
-func (l *logReleaser) reportRedundancy(loopIndex int, lacksRedundancy bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.lacksRedundancyByLoop[loopIndex] = lacksRedundancy
-}
-
-// lacksRedundancy reports whether any replica of the node does.
-func (l *logReleaser) lacksRedundancy() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.Contains(l.lacksRedundancyByLoop, true)
+	return &logReleaser{host: host, oldestByLoop: make([]wal.Position, len(host.config.Loops))}
 }
 
 // report states that the replicas of a loop need no record below oldest, once their committed

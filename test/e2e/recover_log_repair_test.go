@@ -69,6 +69,50 @@ func TestOnlyCopyOutlastsADamagedLogRecord(t *testing.T) {
 	}
 }
 
+// The recovery keeps three voters, of which only node 1 has the keys. See journal/bug-old-copies-count-as-redundancy.md.
+func TestOnlyCurrentCopyOutlastsADamagedLogRecord(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startCluster(t, localcluster.Config{NodeCount: 3, ShardCount: 1})
+	restartNodes := func(whileStopped func(index int), indexes ...int) {
+		for _, index := range indexes {
+			require.NoError(t, cluster.Kill(index))
+		}
+		for _, index := range indexes {
+			whileStopped(index)
+			require.NoError(t, cluster.Restart(index))
+		}
+	}
+	copyDirectories := []string{1: t.TempDir(), 2: t.TempDir()}
+	restartNodes(func(index int) {
+		require.NoError(t, os.CopyFS(copyDirectories[index], os.DirFS(cluster.NodeDirectory(index))))
+	}, 1, 2)
+	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
+	value := strings.Repeat("value.", 100)
+	cli.requireSuccess("put", "key", value)
+	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
+	restartNodes(func(int) {}, 0) // That empties the cache of entries, and takes no checkpoint.
+	cli.requireSuccess("put", "last", "value")
+	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
+
+	damageLogRecord(t, cluster.NodeDirectory(0), value)
+	restartNodes(func(index int) {
+		directory := cluster.NodeDirectory(index)
+		require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(copyDirectories[index], directory)))
+	}, 1, 2)
+	for _, endpoint := range cluster.Endpoints() {
+		client := dialAdmin(t, []string{endpoint})
+		waitUntil(t, endpoint+" answers, or node 1 has stopped", func() bool {
+			_, err := client.GetStatus(t.Context())
+			return err == nil || !cluster.IsRunning(0)
+		})
+	}
+	result := cli.run("recover", "--accept-data-loss")
+	require.True(t, cluster.IsRunning(0), "the node with the only current copy has stopped")
+	require.Zero(t, result.exitCode, result.stderr)
+	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
+	require.Contains(t, cli.requireSuccess("get", "key"), value)
+}
+
 // damageLogRecord overwrites the start of value in the node's log.
 func damageLogRecord(t *testing.T, nodeDirectory, value string) {
 	paths, err := filepath.Glob(filepath.Join(nodeDirectory, "store", "wal", "*.wal"))
