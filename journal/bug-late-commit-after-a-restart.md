@@ -28,3 +28,6 @@ The check was thus the main cause of the failures.
 **Limit.** If a recovery leaves the metadata group two replicas and the only other node is draining, it has no third until a node joins.
 `status` [reports that](bug-status-hides-missing-replicas.md). The check first skipped the restart in that state, which a review showed to hide the bug of placement too. It now adds a node,
 waits for three replicas in every group, and then restarts (`TestCommitFollowsARestartOnceANodeReplacesADrainingOne`). It repeats an expired transaction only at the shortest retention.
+
+**A later failure of the same check.** Of 10,000 seeds from 204000000, seed 204007673 failed, and none had a loss or a wrong answer. Its client's map had five nodes, of which four had been removed, and the check killed the fifth.
+The client had been idle since before it could learn of the new nodes, which is the [documented limit](../docs/client.md) of a client without a valid endpoint. The cluster served. The check was left unchanged.
