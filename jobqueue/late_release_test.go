@@ -92,6 +92,19 @@ func startRevokedClaim(t *testing.T, client *primakv.Client, job Job) (releaseFi
 	return f, unreturned
 }
 
+// startClaimOfReplacedJob returns a revoked claim whose job has been deleted and enqueued again.
+// The deletion leaves the revocation list, as that of c4ec086 does.
+func startClaimOfReplacedJob(t *testing.T, client *primakv.Client) (releaseFixture, ClaimedJob) {
+	f, unreturned := startRevokedClaim(t, client, Job{MaxAttempts: 1})
+	dead := f.requireJob(Dead, 1)
+	f.update(func(txn *primakv.Txn) error { return f.queue.DeleteIf(t.Context(), txn, dead.Entry()) })
+	f.update(func(txn *primakv.Txn) error {
+		return f.queue.putRevocations(t.Context(), txn, ID{1}, []uint64{unreturned.Lease.Token})
+	})
+	f.enqueueJob(Job{MaxAttempts: 2})
+	return f, unreturned
+}
+
 // expiredOutcomeClient commits its first Update, and then fails as a client does that has paused for longer than the outcome retention.
 type expiredOutcomeClient struct {
 	*primakv.Client
@@ -154,28 +167,24 @@ func TestLateRelease(t *testing.T) {
 		f.startReleases(unreturned)
 		f.requireJob(Ready, stallCount)
 	})
-	t.Run("returns a requeued job to its position", func(t *testing.T) {
-		f := enqueueSingleAttemptJobs(t, client, 0)
-		job := Job{ID: ID{2}, Tenant: testTenant, ReadyAt: time.Unix(1, 0)}
-		f.enqueueJob(job)
-		f.update(func(txn *primakv.Txn) error {
-			_, err := f.queue.Enqueue(t.Context(), txn, job)
-			return err
-		})
-		claimed, err := f.commitClaim(t.Context(), testTenant, 0, 1)
+	t.Run("finds the oldest token of a full revocation list", func(t *testing.T) {
+		f, unreturned := startRevokedClaim(t, client, Job{})
+		tokens := make([]uint64, maxRevocationCount)
+		tokens[1] = unreturned.Lease.Token
+		f.update(func(txn *primakv.Txn) error { return f.queue.putRevocations(t.Context(), txn, ID{1}, tokens) })
+		f.revokeLease(f.claimJob())
+		f.startReleases(unreturned)
+		f.requireJob(Ready, 1)
+	})
+	t.Run("keeps the retry delay of a new job beside a stale revocation list", func(t *testing.T) {
+		f, unreturned := startClaimOfReplacedJob(t, client)
+		earliestReadyAt := time.Now().Add(time.Hour)
+		f.retryJob(f.claimJob(), time.Hour)
+		f.startReleases(unreturned)
+		job, err := f.getJob()
 		require.NoError(t, err)
-		f.update(func(txn *primakv.Txn) error {
-			_, _, err := f.queue.RequeueStalled(t.Context(), txn, 0, claimed[0].Lease.Expiry)
-			return err
-		})
-		for range 2 {
-			f.startReleases(claimed...)
-			f.requireCounts(Counts{Ready: 2})
-		}
-		next := f.claimJob().Job
-		require.Equal(t, ID{1}, next.ID)
-		require.EqualValues(t, 1, next.Attempt)
-		require.True(t, next.ReadyAt.Equal(job.ReadyAt))
+		require.WithinRange(t, job.ReadyAt, earliestReadyAt, time.Now().Add(time.Hour))
+		f.requireCounts(Counts{Ready: 1})
 	})
 	t.Run("keeps a retry delay", func(t *testing.T) {
 		f, unreturned := startRevokedClaim(t, client, Job{MaxAttempts: 2})

@@ -145,16 +145,16 @@ func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, seq
 	putRecord := func() error {
 		return txn.Put(q.keys.AppendJob(nil, id[:]), layout.AppendJob(nil, layout.Job(job)))
 	}
-	moveJob := func(from layout.StoredEntry) error {
+	moveJob := func(from Entry) error {
 		if err := putRecord(); err != nil {
 			return err
 		}
-		return q.moveEntryWithSequence(ctx, txn, from, job.Entry(), len(job.Payload), sequence)
+		return q.moveEntryWithSequence(ctx, txn, q.locateSharedEntry(from), job.Entry(), len(job.Payload), sequence)
 	}
 	if lease, lossErr := checkLease(claimed.Lease, values[1]); lossErr == nil && stored.State == Running {
 		job = requeueOrExpire(job, now, 0)
 		job.ReadyAt = stored.ReadyAt // The job keeps its position.
-		if err := moveJob(q.locateSharedEntry(lease.Entry())); err != nil {
+		if err := moveJob(lease.Entry()); err != nil {
 			return err
 		}
 		return txn.Delete(q.keys.AppendLease(nil, id[:]))
@@ -173,35 +173,9 @@ func (q *Queue) releaseJob(ctx context.Context, txn Txn, claimed ClaimedJob, seq
 	}
 	if job.State == Dead && !stored.canRunAt(now) && job.canRunAt(now) && job.canRunAt(job.ReadyAt) {
 		job.State, job.EndedAt = Ready, time.Time{}
-		return moveJob(q.locateSharedEntry(stored.Entry()))
-	}
-	// Without a later claim, only the revocation of claimed can have set ReadyAt, so no retry delay is lost.
-	if stored.State == Ready && stored.countClaims() == claimed.Job.countClaims() {
-		requeued, err := q.findReadyEntry(ctx, txn, stored.Entry())
-		if err != nil {
-			return err
-		}
-		if requeued.Key != nil {
-			job.ReadyAt = claimed.Job.ReadyAt
-			return moveJob(requeued)
-		}
+		return moveJob(stored.Entry())
 	}
 	return putRecord()
-}
-
-// findReadyEntry returns zero unless entry is in the partition into which q would move it.
-func (q *Queue) findReadyEntry(ctx context.Context, txn Txn, entry Entry) (layout.StoredEntry, error) {
-	prefix := slices.Clip(q.keys.AppendPartition(nil, Ready, entry.Tenant, q.selectKnownPartition(txn, entry)))
-	start, end := layout.AppendDueEnd(prefix, entry.Time.Add(-time.Nanosecond)), layout.AppendDueEnd(prefix, entry.Time)
-	for pair, err := range txn.Scan(ctx, start, end, primakv.ScanOptions{}) {
-		if err != nil {
-			return layout.StoredEntry{}, err
-		}
-		if stored, ok := q.keys.DecodeEntry(Ready, pair.Key, pair.Value); ok && stored.JobID == entry.JobID {
-			return stored, nil
-		}
-	}
-	return layout.StoredEntry{}, nil
 }
 
 // uncountAttempt keeps countClaims the same, so no fencing token repeats. A payload that only an earlier version

@@ -40,6 +40,47 @@ func TestReleaseUncountsAClaimThatNoRevocationListHas(t *testing.T) {
 	})
 }
 
+// See journal/bug-late-release-removes-a-retry-delay.md.
+func TestReleaseUncountsNoAttemptOfANewJobBesideAStaleRevocationList(t *testing.T) {
+	f, unreturned := startClaimOfReplacedJob(t, primakvtest.StartCluster(t))
+	f.retryJob(f.claimJob(), 0)
+	f.startReleases(unreturned)
+	job, err := f.getJob()
+	require.NoError(t, err)
+	f.requireCounts(Counts{Ready: 1})
+	if job.Attempt != 1 {
+		err = fmt.Errorf("the new job has Attempt %d after 1 delivery", job.Attempt)
+	}
+	knownbug.Expect(t, err)
+}
+
+// See journal/bug-undone-claim-loses-its-position.md and journal/bug-two-undone-claims-lose-the-position.md.
+func TestUndoneClaimKeepsItsPositionAfterARequeue(t *testing.T) {
+	client, readyAt := primakvtest.StartCluster(t), time.Unix(1, 0)
+	for name, claimCount := range map[string]int{"one claim": 1, "two claims": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := enqueueSingleAttemptJobs(t, client, 0)
+			f.enqueueJob(Job{ReadyAt: readyAt})
+			unreturned := make([]ClaimedJob, claimCount)
+			for index := range unreturned {
+				unreturned[index] = f.claimJob()
+				f.revokeLease(unreturned[index])
+			}
+			for _, claimed := range unreturned {
+				f.startReleases(claimed)
+				f.releases.Wait()
+			}
+			job := f.requireJob(Ready, 0)
+			require.EqualValues(t, claimCount, job.UncountedClaims)
+			var violation error
+			if !job.ReadyAt.Equal(readyAt) {
+				violation = fmt.Errorf("ReadyAt is %v, expected %v", job.ReadyAt, readyAt)
+			}
+			knownbug.Expect(t, violation)
+		})
+	}
+}
+
 // See journal/bug-undone-claim-loses-its-position.md.
 func TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition(t *testing.T) {
 	readyAt := time.Unix(1, 0)
@@ -58,7 +99,7 @@ func TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition(t *testing
 		return err
 	})
 	f.startReleases(unreturned)
-	f.releases.Wait()
+	f.requireCounts(Counts{Ready: 1})
 	var job Job
 	f.update(func(txn *primakv.Txn) (err error) {
 		job, err = f.queue.GetJob(t.Context(), txn, id)

@@ -12,7 +12,7 @@ These limits were reproduced, and are now expected failures. No fix was attempte
 | [A loss report beside an old copy](bug-partial-transactions-go-unlisted.md) | `TestPartialTxnIsListedBesideAnOldCopy` |
 | [Timestamps](bug-second-recover-reuses-timestamps.md) and [node IDs](bug-lost-registration-reuses-its-node-id.md) after unknown recoveries | `TestReportedRangeCoversTheCommitsOfTwoUnknownRecoveries`, `TestRecoveriesThatShareNoNodeShareNoNodeID` |
 | [A built transaction ID on a restored cluster](bug-untagged-id-on-an-earlier-restore.md) | `TestUntaggedIDOfTheSourceMatchesNoRecordAboveTheSkipOfARestore` |
-| The order of jobs after [an abort](empty-scans.md) or [a requeue](bug-undone-claim-loses-its-position.md) | `TestSkipLockedPageOmitsNoEarlierEntryWhoseHolderHasAborted`, `TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition` |
+| The order of jobs after [an abort](empty-scans.md) or [a requeue](bug-undone-claim-loses-its-position.md) | `TestSkipLockedPageOmitsNoEarlierEntryWhoseHolderHasAborted`, `TestUndoneClaimKeepsItsPositionAfterARequeue`, `TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition` |
 | `ErrEmpty` beside [a full batch](bug-batch-reserves-jobs-it-does-not-take.md) or [a first-version producer](bug-first-version-producer-after-migration.md) | `TestBatchOfARemoteTxnReservesOnlyItsJobs`, `TestClaimFindsANewPartitionOfTheFirstVersionWithoutMaintenance` |
 | [The connection of an expired node certificate](bug-connection-outlives-its-certificate.md) | `TestConnectionEndsWithItsNodeCertificate` |
 | [A learner that lags by over 2 s](bug-lagging-learner-is-never-promoted.md) | `TestDemotedReplicaThatLagsByOverTwoSecondsIsPromotedUnderLoad` |

@@ -13,9 +13,10 @@ An entry of the first version has none and gets 0 in Go, which keeps it ahead of
 
 **Cost.** After a claim of unknown outcome, an example worker passes the restored entry until its next probe, about 2 s later, as it does if that claim has aborted.
 
-**After a requeue.** If `RequeueStalled` has made the job `Ready` and nobody has claimed it since, the Go release scans for the new entry and moves it back.
-`TestLateRelease/returns_a_requeued_job_to_its_position` failed before. That release now also needs the shard of the `Ready` index.
+**Open: after a requeue.** If `RequeueStalled` has made the job `Ready`, it keeps the `ReadyAt` of the requeue, as after a crash, in all three languages.
+`TestUndoneClaimKeepsItsPositionAfterARequeue` and `TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition` are expected failures. The Python and Node.js workers have no test of this.
 
-**Limits.** It scans only the partition that its own `Config.Partitions` selects, since a release that scanned all could wait for any shard. If the maintenance has chosen another
-(`TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition`), the job keeps the `ReadyAt` of the requeue, as after a crash. The Python and Node.js workers do not scan at all; that was not attempted.
-A Go worker puts the entry into the partition that its own `Config.Partitions` selects, as for every other move.
+**Failed attempt.** In 11c19a1f, the Go release scanned for the new entry and moved it back. That [removed the retry delay of another job](bug-late-release-removes-a-retry-delay.md), and was undone.
+It also missed a requeue under another partition count, and [two undone claims](bug-two-undone-claims-lose-the-position.md).
+
+**Limit.** A Go worker puts the entry into the partition that its own `Config.Partitions` selects, as for every other move.

@@ -199,3 +199,13 @@ An independent tester (a model) read the diffs from 826ccbdd to 6237bd7c, and ra
 | `TestMetadataGroupWithoutAReadableCheckpointRecovers` | It ran no `recover`, so it could notice neither a fix nor a false success. | It runs one, which times out. That showed that the simulator cancelled too late with a slow clock, and panicked. |
 | `TestOracleRepeatsNoTimestampAfterTheLossOfAllMetadataReplicasBeforeTheUpgrade` | It has 2 shards instead of 1, and waits 30 s. | Kept. The fix needs a surviving shard replica whose safe point has followed the test's jump of the oracle. |
 | the tests of the two undone fixes of `recover` | They are expected failures again, or deleted with their subject. | Kept. |
+
+## Fifth review
+
+An independent tester (a model) read the diffs from 6237bd7c to a9644b11, and reran the first test below in its old form. No change broke the rule, and those not listed are as strict or stricter.
+
+| test | what was lost | action |
+| --- | --- | --- |
+| `TestRecoverThatLeavesAShardClosedIsNotTakenOver` | Since bfdf614c, it zeroes `CommitTerm` in all reports, which was not recorded. Its assertions are unchanged. The old scenario failed only in `AreClosed`, because `recover` now refuses before it closes the shard, which is the better answer. | `TestRecoverThatRefusesBeforeItClosesAShardIsNotTakenOver` runs the old scenario, and requires an unchanged generation. |
+| `TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition` | It checked no counters, and its README row was narrowed too far. | It checks them. The row and `TestUndoneClaimKeepsItsPositionAfterARequeue` are restored, with a case of two claims. The Python and Node.js workers still have no test of this. |
+| `TestReleaseUncountsAClaimThatNoRevocationListHas` | It writes the full list directly, so nothing checked the oldest retained token. | `TestLateRelease/finds_the_oldest_token_of_a_full_revocation_list` does, in Go only. The reviewer saw all three languages pass on real processes. |

@@ -233,18 +233,34 @@ func TestRecoverThatLeavesAShardClosedIsNotTakenOver(t *testing.T) {
 		}
 		return false
 	}
+	dead := c.loseCommitOfShard()
+	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), dead))
+	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, err)
+	c.scheduler.Advance(2 * time.Minute)
+	require.Equal(t, result.Generation, c.getStatus().Generation)
+}
+
+func TestRecoverThatRefusesBeforeItClosesAShardIsNotTakenOver(t *testing.T) {
+	c := startCluster(t, 11, 2, Config{})
+	expectedGeneration := c.getStatus().Generation
+	dead := c.loseCommitOfShard()
+	_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), dead))
+	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: false}, err)
+	c.scheduler.Advance(2 * time.Minute)
+	require.Equal(t, expectedGeneration, c.getStatus().Generation)
+}
+
+// loseCommitOfShard leaves shard 1 a stale copy and a lagging replica, and returns the node number of its third, dead member.
+func (c *cluster) loseCommitOfShard() int {
 	dead, stale, lagging := c.listShardMembers()
 	staleCopy := c.copyDisk(stale)
 	c.stopNode(lagging)
 	c.scheduler.Advance(time.Minute)
 	c.stopNode(dead)
 	c.stopNode(stale)
-	require.NoError(t, c.startNode(stale, staleCopy))
+	require.NoError(c.t, c.startNode(stale, staleCopy))
 	c.restartNode(lagging)
-	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), dead))
-	require.Equal(t, &generation.DataLossError{Shards: []keyspace.GroupID{1}, AreClosed: true}, err)
-	c.scheduler.Advance(2 * time.Minute)
-	require.Equal(t, result.Generation, c.getStatus().Generation)
+	return dead
 }
 
 // The command, its takeovers and a returning lost node run beside each other, while links fail and the survivors restart.
