@@ -33,3 +33,12 @@ The same command at c5358b0c, which [syncs the extent](bug-truncated-log-of-a-co
 
 The median is 43% lower. Both builds varied more than before, and c4ec086 was slower too. On 3 or 4 busy CPUs, each of the two changes had seemed to cost at most 5%; their shares in this result were not measured.
 Both stay: the first prevents a silent loss, and the second keeps an outage of one shard from locking the keys of others.
+
+## After the last series
+
+| build | txn/s | p99, ms | server CPU per txn, µs |
+| --- | --- | --- | --- |
+| c4ec086 | 21,540, 27,190, 24,945 | 24.8, 16.9, 18.7 | 411, 353, 368 |
+| 24599c72 | 14,206, 16,880, 16,450 | 30.7, 23.3, 23.8 | 654, 567, 580 |
+
+The median is 34% lower. No change since c5358b0c was meant to speed up a commit, so the difference from 43% is probably variation between machines and runs.

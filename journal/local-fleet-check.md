@@ -14,3 +14,6 @@ In every run, the queue and the ledgers verified, no lock stayed, and no operato
 
 The slower cleanup is unexplained. Without the job queue, both builds removed the locks within 18 s. In one pair of runs with the job queue but no other fault, both removed most of them within 27 s,
 and in both, listings of locks later failed while the nodes were overloaded. A failed listing counts as locks that remain, so the last column may measure that overload instead.
+
+At 24599c72, one run had all 32 CPUs of an idle machine. None of 300,105 transactions failed, the slowest return to ready took 3.0 s, and the coordinator's locks were gone after 2.8 s.
+The queue and the ledgers verified, and no operator was needed. The runs on saturated CPUs were not repeated, so their difference remains unexplained.
