@@ -17,4 +17,4 @@ failed in 1 of 11 runs before the fix, and in none of 39 after it.
 
 **Cost.** A claim that aborts during its prewrites returns a round trip and a replication later, or up to 500 ms if that shard does not answer.
 
-**Limits.** A commit through the gateway does not know its reservations, and does not wait.
+**Limits.** A commit through the gateway does not know its reservations, and does not wait. A delegated commit [was fixed later](bug-late-prewrite-of-a-delegated-claim-hides-its-job.md).

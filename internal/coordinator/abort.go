@@ -127,18 +127,22 @@ func (m *commit) abortParticipants(cause error, done func()) {
 	m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(response *wire.Response) {
 		if decided, ok := readDecision(m.prepared.ID, response); ok {
 			m.finalizeSecondaries(decided)
-			// A prewrite in flight can lock an entry after the snapshot of a later scan, which then skips it as that of a concurrent
-			// transaction. So WaitForReleases includes the response to a copy of the Finalize, which is idempotent.
-			for _, shard := range reservedShards {
-				request := new(finalizeMessage).set(decided)
-				request.Group = shard
-				m.txn.sendRelease(request)
-			}
+			m.finalizeReservedSecondaries(decided, reservedShards)
 		}
 		done()
 		m.abortCount--
 		m.checkDrained()
 	})
+}
+
+// finalizeReservedSecondaries follows an abort. A prewrite in flight can lock an entry after the snapshot of a later scan, which then
+// skips it as that of a concurrent transaction. So WaitForReleases includes the response to a copy of the Finalize, which is idempotent.
+func (m *commit) finalizeReservedSecondaries(decided decision, reservedShards []keyspace.GroupID) {
+	for _, shard := range reservedShards {
+		request := new(finalizeMessage).set(decided)
+		request.Group = shard
+		m.txn.sendRelease(request)
+	}
 }
 
 // listReservedSecondaries returns the secondaries on which the transaction holds reservations.

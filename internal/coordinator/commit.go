@@ -351,6 +351,7 @@ func (m *commit) conclude(decided decision, abortCause error) {
 		m.prepared.CommitTS = decided.outcome.CommitTS
 		m.stop(stateCommitted, nil)
 	} else {
+		m.finalizeReservedSecondaries(decided, m.listReservedSecondaries())
 		m.stop(stateAborted, m.explainAbort(decided, abortCause))
 	}
 }

@@ -30,7 +30,7 @@ type Outcome struct {
 	CommitTS keyspace.Timestamp
 }
 
-// decision is a terminal outcome, and the only source of Finalize requests. Only readDecision constructs one.
+// decision is a terminal outcome, and the only source of Finalize requests. Only readDecision and newDelegatedAbort construct one.
 type decision struct {
 	id          TxnID
 	outcome     Outcome
@@ -48,6 +48,10 @@ func readDecision(id TxnID, primaryResponse *wire.Response) (decided decision, o
 	}
 	return decision{}, false
 }
+
+// newDelegatedAbort returns the abort that a delegate has read from the primary and reported. It has no proof, so a secondary
+// applies its Finalize only after the primary has confirmed it.
+func newDelegatedAbort(id TxnID) decision { return decision{id: id, outcome: Outcome{State: Aborted}} }
 
 // finalizeMessage embeds the parts of a request to save allocations.
 type finalizeMessage struct {

@@ -65,6 +65,7 @@ func (m *commit) completeDelegation(response *wire.Response, sentAt time.Duratio
 		m.prepared.CommitTS = result.CommitTs
 		m.stop(stateCommitted, nil)
 	case result.GetState() == wire.TxnState_ABORTED:
+		m.finalizeReservedSecondaries(newDelegatedAbort(m.prepared.ID), m.listReservedSecondaries())
 		m.stop(stateAborted, m.decodeAbortCause(result))
 	case response.Error != nil:
 		m.fail(convertError(m.primaryShard, response.Error))
