@@ -7,7 +7,7 @@
 **Cause.** A message of a later generation did not wait for the verification, on the assumption that the old checkpoint repairs nothing. An assembly does use it while the leader's log has its last entry.
 
 **Fix.** The replica waits whenever the new ID is higher than its own. The leader's log has then passed the old ID, so it confirms the removal as in one generation.
-A lower ID means that the recovery has discarded the replica's addition. No member would confirm that removal, so such a replica is still deleted at once.
+A lower ID means that the recovery has discarded the replica's addition. No member would confirm that removal, so such a replica was still deleted at once, until [a later fix](bug-recovery-discards-the-addition-of-the-only-readable-copy.md).
 
 **Cost.** The new replica starts later by the leader's verification, as without a recovery.
 

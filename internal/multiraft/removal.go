@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -49,9 +50,14 @@ func (r *replica) hasRemoved(id uint64) bool {
 }
 
 // hasSuperseded reports whether the sender of a probe from checkRemoval is no member since a recovery. That
-// may have discarded its addition, and its ID may exceed every index of the log.
+// may have discarded its addition, and its ID may exceed every index of the log. If its node is desired, it counts as removed
+// only once that node has another member, whose first message would destroy it anyway.
 func (r *replica) hasSuperseded(probe *wire.RaftMessage) bool {
-	return probe.LogTerm != 0 && keyspace.GetGeneration(probe.LogTerm) < keyspace.GetGeneration(r.applied.AppliedTerm) && !r.isMember(probe.From) && !r.isDesired(probe.From)
+	if probe.LogTerm == 0 || keyspace.GetGeneration(probe.LogTerm) >= keyspace.GetGeneration(r.applied.AppliedTerm) || r.isMember(probe.From) {
+		return false
+	}
+	memberNodeIDs := keyspace.ListNodeIDs(slices.Concat(r.applied.Voters, r.applied.OutgoingVoters, r.applied.Learners))
+	return !r.isDesired(probe.From) || slices.Contains(memberNodeIDs, keyspace.GetNodeID(probe.From))
 }
 
 // checkRemoval asks whether a replica that hears no leader has been removed. If its node is
@@ -73,9 +79,10 @@ func (r *replica) probeRemoval(memberID uint64) {
 
 // awaitsVerificationBy reports whether message, which addresses the next incarnation, must not destroy the replica before its sender
 // has confirmed the removal. Dropping it is as safe as its loss. A vote request does not wait, since the group may have no leader
-// without that vote. Nor does a lower ID, from a later generation: a member confirms only the removal of an ID that its log has passed.
+// without that vote. Nor does a lower ID, from a later generation, before cluster version 5: the previous release would never confirm.
 func (r *replica) awaitsVerificationBy(message *wire.RaftMessage) bool {
-	return !r.store.isEmpty() && !r.damage.hasIntactMember && !isVoteRequest(message) && r.id < message.To
+	canSenderConfirm := r.id < message.To || r.worker.topology.clusterVersion >= clusterversion.Version5
+	return !r.store.isEmpty() && !r.damage.hasIntactMember && !isVoteRequest(message) && canSenderConfirm
 }
 
 func (r *replica) recordRemovalApplied(nodeID uint32) {
