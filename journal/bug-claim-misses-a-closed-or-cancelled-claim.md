@@ -19,3 +19,6 @@ and in 2 of 3 runs `TestCancelledClaimCausesNoErrEmpty`. `TestReservationOfADead
 **Cost.** A transaction with a `SkipLocked` scan returns a round trip after the end of its context, or up to 500 ms if a shard does not answer. So does `Close`.
 
 **Limits.** A commit that reports `ErrOutcomeUnknown` is still a concurrent claim, and so is one whose `Abort` takes over 500 ms.
+
+`TestCancelledCommitWhoseAbortIsLostHidesNoEntry` shows the second as an expected failure. No fix exists that lets a cancelled call return: until the `Abort` arrives or the lock expires, the shards have received
+the same messages as from a claim that is about to commit. Only a scan that waits for every running claim would be right, which [was tried](empty-scans.md) for pages with entries, and is what `SkipLocked` exists to avoid.

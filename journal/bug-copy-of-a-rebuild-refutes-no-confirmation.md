@@ -13,7 +13,9 @@ Those fences proved the copy old, but `recover` took another shard of the node f
 
 **Not covered,** by reasoning:
 
-- The fence of an election has the index 0, so it proves nothing about the unfinished rebuild of an added member.
+- The fence of an election has the index 0, so it proves nothing about the unfinished rebuild of an added member. That breaks no promise: such a replica never counts as intact, so all that is missing is evidence against the node's other replicas.
+  Those count only if the operator confirms a node that was restored from a copy, which the flag's documented condition forbids, with the warning that an old copy may leave no evidence.
+  Counting that fence regardless would bring back [the false refusal](bug-learner-refutes-a-confirmation.md) for every learner that was added after the election.
 - A leader that replaces a stale replica deletes the evidence with its log. That was the lead's first reading, and did not depend on the exemption. [Reported commits](reported-commits.md) cover it while the metadata group has a leader.
 
 **Test.** `TestCopyOfAnUnfinishedRebuildRefutesTheConfirmationOfItsNode` failed before.

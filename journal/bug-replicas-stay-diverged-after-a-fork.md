@@ -10,7 +10,7 @@
 [beyond the fault model](bug-restored-follower-elects-a-lagging-leader.md), but all replicas give the same answers. If two of three replicas differ from the leader, it can replace neither, and the group waits. That case is reasoned.
 
 **The 16 checksums** are no limit for an uncommitted fork, which the proposal window bounds, and which can no longer grow on a follower that has the original. A committed fork escapes only if the last 16 entries
-of the shorter branch are equal in both. A leader that has truncated them sends a snapshot. A damaged leader that has restarted cannot, and compares only the entries that it knows. That takes a restore and damage together, and was not run.
+of the shorter branch are equal in both. A leader that has truncated them sends a snapshot. A damaged leader that has restarted cannot, and compares only the entries that it knows. That takes a restore and damage together, and [is open](bug-damaged-leader-accepts-a-fork.md).
 
 **Test.** `TestReplicaThatHasCommittedOtherEntriesIsReplaced` failed before, with forks of 2 and 32 entries.
 

@@ -33,6 +33,8 @@ These are medians and ranges of three alternating runs on a shared, busy disk. `
 | 256 workers, p99 in ms | 43 (42 to 46) | 75 (62 to 97) | 73 (49 to 92) |
 
 **What remains.** A disk that drops both synced writes, or a restored copy of the whole directory, leaves no evidence in the directory. Only the restart markers can reveal those.
+The first is outside the promises, since docs/operations.md requires a disk that honors `fsync`. After a power loss, such a disk is byte for byte an old copy, so the tests of old copies cover it: a shard tolerates one, and two, or one
+on a single node, are known issues. Confirming its node is a false confirmation that the operator may be unable to recognize.
 A damaged `EXTENT-1` counts as a possible loss.
 
 **A wrong lead: the report of a loss never ends.** After damage to `EXTENT-1` of real nodes, the stored flag was 0 again within a second in clusters of 1, 2, 3 and 5 nodes, and after a `recover`.

@@ -24,4 +24,8 @@ One rerun per client after a recovery, and at the start of a client on a recover
 
 ## Limit
 
-The number also rises when the oracle crosses a multiple of 2^50 by itself, which only empties the cache. If a recovery loses the very metadata entry that crossed it, the number may stay the same. `Repair` stores the counts then.
+The number also rises when the oracle crosses a multiple of 2^50 by itself, which only empties the cache.
+
+Losing the metadata entry that crossed it is harmless by itself. A plan that may lose metadata entries skips at least 3 x 2^50, so the number rises unless the survivors have missed over 2 x 2^50 timestamps,
+which takes about 100 days at a million per second. Beyond that it may stay the same, and `Repair` stores the counts. A larger skip would only move that bound, since [no survivor knows](bug-oracle-floor-of-an-old-cluster.md) how far the oracle got.
+`TestRecoveryFromALongStoppedNodeRaisesTheGenerationOfTimestamps` passes for 0.5 and 1.5 x 2^50 missed timestamps, and is an expected failure for 2.5. It checks the number, not a stranded job.

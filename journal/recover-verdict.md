@@ -52,7 +52,7 @@ confirmed. A cluster of version 4 with both releases was recovered, and its node
 
 ## What remains
 
-The rollback of a running process that no clock, peer or hypervisor shows leaves its replicas trusted, for `recover` as for an election.
+The rollback of a running process that no clock, peer or hypervisor shows leaves its replicas trusted, [for `recover`](bug-recover-trusts-a-restored-process.md) as for an election.
 
 A false confirmation can lose writes if no evidence exists. So can a node that an earlier recovery named in `--lost`, that was never stopped and has heard of no
 survivor: its replicas are still trusted. See [the lost majority](bug-lost-majority-serves.md).

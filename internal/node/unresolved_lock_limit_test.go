@@ -12,9 +12,12 @@ import (
 )
 
 // isSecondaryKeyScanned reports whether a SkipLocked scan returns the key of shard 2.
-func (c *settlementCluster) isSecondaryKeyScanned() bool {
+func (c *settlementCluster) isSecondaryKeyScanned() bool { return c.scanSecondaryKey(c.beginTxn()) }
+
+// scanSecondaryKey is isSecondaryKeyScanned in txn.
+func (c *settlementCluster) scanSecondaryKey(txn *coordinator.Txn) bool {
 	key := c.findKey(2)
-	scan, err := c.beginTxn().NewScan(coordinator.KeyRange{Start: key, End: append(key[:len(key):len(key)], 0)}, coordinator.ScanOptions{SkipLocked: true})
+	scan, err := txn.NewScan(coordinator.KeyRange{Start: key, End: append(key[:len(key):len(key)], 0)}, coordinator.ScanOptions{SkipLocked: true})
 	require.NoError(c.t, err)
 	for {
 		_, progress, err := scan.Next()
