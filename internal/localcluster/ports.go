@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 // Reserved ports lie below the ephemeral port range, from which an outgoing connection could take
@@ -105,12 +107,11 @@ func checkPortIsFree(address string) error {
 	if err != nil {
 		return err
 	}
-	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	socket, err := subprocess.CreateTCPSocket()
 	if err != nil {
 		return fmt.Errorf("create a socket for %s: %w", address, err)
 	}
 	defer syscall.Close(socket)
-	syscall.CloseOnExec(socket)
 	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
 		return fmt.Errorf("set SO_REUSEADDR for %s: %w", address, err)
 	}

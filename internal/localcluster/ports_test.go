@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"os/exec"
@@ -54,5 +55,31 @@ func TestReservedPortIsFreeWhileProcessesStart(t *testing.T) {
 		listener, err := net.Listen("tcp", addresses[0])
 		require.NoError(t, err)
 		require.NoError(t, listener.Close())
+	}
+}
+
+func TestChildProcessInheritsNoSocketOfAPortCheck(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the test lists /proc/self/fd")
+	}
+	countChildSockets := func() int {
+		output, err := exec.Command("ls", "-l", "/proc/self/fd/").Output()
+		require.NoError(t, err)
+		return bytes.Count(output, []byte("socket:"))
+	}
+	expectedCount := countChildSockets() // The test itself can have inherited sockets.
+	ctx, cancel := context.WithCancel(t.Context())
+	var checkers sync.WaitGroup
+	defer checkers.Wait()
+	defer cancel()
+	for range 2 {
+		checkers.Go(func() {
+			for ctx.Err() == nil {
+				assert.NoError(t, checkPortIsFree(formatLoopbackAddress(0)))
+			}
+		})
+	}
+	for range 200 {
+		require.Equal(t, expectedCount, countChildSockets())
 	}
 }

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/vishvananda/netlink"
 )
 
 // network has a TCP proxy at each node's advertised address, and can partition the nodes. A process
@@ -77,7 +75,13 @@ func (n *network) forwardConnection(inbound net.Conn, target *node) {
 		return
 	}
 	defer outbound.Close()
-	findSocket := sync.OnceValue(func() string { return findDialerSocket(inbound) })
+	findSocket := sync.OnceValue(func() string {
+		socket, err := findDialerSocket(inbound)
+		if err != nil {
+			n.t.Errorf("a partition misses a connection: %v", err)
+		}
+		return socket
+	})
 	done := make(chan struct{}, 2)
 	forward := func(destination, source net.Conn) {
 		defer func() { done <- struct{}{} }()
@@ -114,13 +118,4 @@ func (p *partition) separates(findSocket func() string, target *node) bool {
 		}
 	}
 	return false
-}
-
-// findDialerSocket returns the link target, in /proc/PID/fd, of the other end of connection, or "" if that end is closed.
-func findDialerSocket(connection net.Conn) string {
-	socket, err := netlink.SocketGet(connection.RemoteAddr(), connection.LocalAddr())
-	if err != nil {
-		return "" // TestOracleFaultHistory fails if no partition takes effect.
-	}
-	return fmt.Sprintf("socket:[%d]", socket.INode)
 }

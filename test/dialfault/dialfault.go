@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/primakv/primakv/internal/subprocess"
 )
 
 // Resolver resolves every name to IPs after Delay.
@@ -31,11 +33,10 @@ func (r Resolver) LookupHost(ctx context.Context, _ string) ([]string, error) {
 
 // DropSYNs listens on the IPv4 address with a full accept queue, so that Linux drops further SYNs until stop is called.
 func DropSYNs(address netip.AddrPort) (stop func(), err error) {
-	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	descriptor, err := subprocess.CreateTCPSocket()
 	if err != nil {
 		return nil, err
 	}
-	syscall.CloseOnExec(descriptor)
 	stop = func() { _ = syscall.Close(descriptor) }
 	if err := fillAcceptQueue(descriptor, address); err != nil {
 		stop()
