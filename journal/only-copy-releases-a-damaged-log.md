@@ -23,5 +23,5 @@ The test's first version expected the only replica to serve after a restart with
 
 **Cost.** One checkpoint of each replica, and snapshots for lagging followers. The first `recover` still exits with 1 for the damage, and a repeated one succeeds.
 
-**Limits.** The store is still moved aside for a damaged manifest, a deleted segment, a restart before the release, or a record whose entry is not applied or whose replica has damaged tables.
+**Limits.** The node still stops, with its store [in place](bug-recovery-source-is-moved-aside.md), for a damaged manifest, a deleted segment, a restart before the release, or a record whose entry is not applied or whose replica has damaged tables.
 A replica that can take no checkpoint delays the release. `Verify` stops at the first damaged segment, so each further one takes another `recover`. Pebble has no call that writes a new manifest, and that repair was not attempted.

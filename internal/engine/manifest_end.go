@@ -24,6 +24,8 @@ import (
 const (
 	manifestEndMarker = "manifest-end"
 	manifestPrefix    = "MANIFEST-"
+	// formatVersionMarker is Pebble's own.
+	formatVersionMarker = "format-version"
 
 	// initialManifestNumber is that of a new database's manifest, which starts with an empty snapshot alone.
 	initialManifestNumber = 1
@@ -151,7 +153,19 @@ func (p *Pebble) VerifyManifest() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return err
+	return errors.Join(err, p.verifyFormatMarker())
+}
+
+// verifyFormatMarker requires the marker without which Pebble opens no existing database. Only an opening replaces it.
+func (p *Pebble) verifyFormatMarker() error {
+	value, err := atomicfs.ReadMarker(p.config.fileSystem, p.config.Directory, formatVersionMarker)
+	if err != nil {
+		return classifyOpenError(err)
+	}
+	if expected := p.db.FormatMajorVersion().String(); value != expected {
+		return fmt.Errorf("%w: the %s marker is %q, expected %q", ErrCorrupt, formatVersionMarker, value, expected)
+	}
+	return nil
 }
 
 // verifyOpenManifest includes the synced records beyond the marker, because the next storeManifestEnd makes an opening require them.

@@ -196,7 +196,7 @@ func (p *Pebble) open(ctx context.Context) error {
 
 // checkFormatVersion refuses a store of a later release, which Pebble would report like a damaged one.
 func (p *Pebble) checkFormatVersion() error {
-	marker, err := atomicfs.ReadMarker(p.config.fileSystem, p.config.Directory, "format-version")
+	marker, err := atomicfs.ReadMarker(p.config.fileSystem, p.config.Directory, formatVersionMarker)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return classifyOpenError(err)
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	GetRecordFormat func(keyspace.GroupID) RecordFormat
 	Marker          recovery.Marker // With a slot for each group, or nil.
 	IsFrozen        bool            // The host starts as after Host.Freeze.
+	// MayHoldOnlyCopy makes Open fail instead of discarding a replica whose state is damaged, even if the cluster map lists peers.
+	MayHoldOnlyCopy bool
 	// SecondMarker is written like Marker, but read only if the cluster is unreplicated. It may be nil.
 	SecondMarker recovery.Marker
 	// CommitMarker has a slot for each group, or is nil. It reveals a stale replicated disk where Marker has been lost.

@@ -100,7 +100,7 @@ func loadCheckpoints(config *Config, topology *topology, spaces []engine.SpaceID
 	isLoaded := map[keyspace.GroupID]bool{}
 	for _, space := range slices.Backward(spaces) {
 		if damage := config.Engine.GetDamage(space); errors.Is(damage, engine.ErrMetadataLost) {
-			if !topology.hasPeersInAllGroups() {
+			if config.MayHoldOnlyCopy || !topology.hasPeersInAllGroups() {
 				return nil, damage
 			}
 			// To the replica's group, whichever it is, this is a lost disk.

@@ -39,3 +39,14 @@ func TestOnlyCopyWithoutIntactStateIsKept(t *testing.T) {
 		require.Contains(t, node.engine.ListSpaces(), space)
 	}
 }
+
+func TestPossibleOnlyCopyWithoutIntactStateIsKeptAlthoughTheMapListsPeers(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes)
+	node, space := c.getNode(1), c.getReplica(1, 0).store.space
+	c.crash(1)
+	node.engine.LoseMetadata(space)
+	loops := []eventloop.Loop{&testProcess{testCluster: c, node: node}}
+	_, err := Open(Config{NodeID: 1, Loops: loops, Log: node.log, Engine: node.engine, MayHoldOnlyCopy: true}, c.clusterMap)
+	require.ErrorIs(t, err, engine.ErrCorrupt)
+	require.Contains(t, node.engine.ListSpaces(), space)
+}

@@ -64,6 +64,10 @@ type Config struct {
 	// MarkOnlyCopy, unless it is nil, is told that no peer can rebuild the node's storage. It runs outside
 	// the loops before each write of such a node's identity.
 	MarkOnlyCopy func()
+	// StoreRecoverySource durably records whether a recovery may have left this node the only copy of a group. It runs outside
+	// the loops, and may be nil. IsRecoverySource is the value that it recorded last.
+	StoreRecoverySource func(isSource bool)
+	IsRecoverySource    bool
 	// CallOnNewConnection is that of transport.Pool. It is nil if Sender keeps no connections.
 	CallOnNewConnection func(address string, request *wire.Request, timeout time.Duration, done func(*wire.Response))
 	// CheckCertificate is that of health.Dependencies.

@@ -164,6 +164,9 @@ func (n *Node) handleStartGeneration(call rpc.Call, host *multiraft.Host, reques
 func (n *Node) startGeneration(host *multiraft.Host, clusterMap *wire.ClusterMap, restarts []*wire.GroupRestart, done func()) {
 	n.config.Logger.Warn("starting a new generation", "generation", clusterMap.Generation)
 	n.participant.isStarting = true
+	if len(restarts) > 0 {
+		n.setRecoverySource(true)
+	}
 	n.savePromises(nil, clusterMap, func() {
 		n.participant.isStarting, n.participant.frozenLogs = false, nil
 		n.publishClusterMap(clusterMap)

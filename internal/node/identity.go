@@ -29,6 +29,8 @@ type identity struct {
 	joinedClusterID atomic.Pointer[string]
 	// isIDUnconfirmed means that the node ID is from a peer's map, and that no metadata leader has answered since.
 	isIDUnconfirmed bool
+	// See recovery_source.go.
+	isRecoverySource, hasUnstoredRecoverySource bool
 }
 
 type identityWrite struct {
@@ -108,6 +110,8 @@ func (n *Node) writeIdentity() {
 	record := n.identity.record
 	write := &identityWrite{record: record, waiters: n.identity.waiters}
 	n.identity.write, n.identity.waiters = write, nil
+	isRecoverySource, storesRecoverySource := n.identity.isRecoverySource, n.identity.hasUnstoredRecoverySource
+	n.identity.hasUnstoredRecoverySource = false
 	n.loop.Go(func() {
 		data, err := record.MarshalVT()
 		if err != nil {
@@ -115,6 +119,9 @@ func (n *Node) writeIdentity() {
 		}
 		if record.NodeId != 0 && record.ClusterMap.GetReplicationFactor() == 1 && n.config.MarkOnlyCopy != nil {
 			n.config.MarkOnlyCopy()
+		}
+		if storesRecoverySource {
+			n.config.StoreRecoverySource(isRecoverySource)
 		}
 		n.raiseDirectoryVersion(record)
 		batch := n.config.Engine.Space(engine.NodeSpace).NewBatch()

@@ -106,7 +106,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.raiseDirectoryVersion(record)
-	n.identity.record = record
+	n.identity.record, n.identity.isRecoverySource = record, config.IsRecoverySource
 	if config.ClusterID != "" {
 		n.identity.joinedClusterID.Store(&config.ClusterID)
 	}
@@ -197,7 +197,7 @@ func (n *Node) openHost(record *wire.NodeIdentity, commitsTimeout time.Duration)
 		OpenStateMachine: n.openStateMachine, Marker: marker, MemoryLimit: n.config.MemoryLimit, IsShortOfMemory: n.shardBudgets.IsShortOfMemory,
 		GetRecordFormat: getRecordFormat, GetDiskSpace: n.config.GetDiskSpace, IsFrozen: len(record.Promises) > 0, Logger: n.config.Logger, Timing: n.config.Timing, Continuity: n.config.Continuity, Halt: n.config.Halt,
 		IsCampaignDeferred: n.isCampaignDeferred, SecondMarker: secondMarker, CommitMarker: commitMarker, LockMemoryLimit: n.config.ShardMemoryLimit,
-		ReportedCommitsTimeout: commitsTimeout,
+		ReportedCommitsTimeout: commitsTimeout, MayHoldOnlyCopy: n.config.IsRecoverySource,
 		Dependencies: health.Dependencies{
 			IsOracleReachable:  func() bool { return n.router.IsReachable(keyspace.MetadataGroup) }, // Each report tests it.
 			CheckCertificate:   n.config.CheckCertificate,

@@ -83,6 +83,7 @@ func (n *Node) collectReport(host *multiraft.Host, done func(*wire.NodeReport)) 
 			Report: report, CollectedAt: time.Now(), IsReady: n.reporter.readiness.evaluateReport(n.ClusterMap(), report), GroupCount: len(n.ClusterMap().Groups),
 			IsRestoreIncomplete: n.isRestoreIncomplete.Load(),
 		})
+		n.clearRecoverySourceIfReplicated(report)
 		done(report)
 	}
 	host.GetStatus(func(result []*wire.ReplicaStatus) {

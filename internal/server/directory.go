@@ -30,6 +30,7 @@ const (
 //
 //	LOCK, FORMAT
 //	UNKNOWN_PEERS, store/ONLY_COPY   see only_copy.go
+//	store/RECOVERY_SOURCE            likewise
 //	store/wal, store/engine          created together, in store.tmp
 //	damaged-TIME/                    a former store, which only an operator deletes
 type dataDirectory struct {

@@ -21,6 +21,8 @@ const (
 	onlyCopyFileName = "ONLY_COPY"
 	// unknownPeersFileName exists from the upgrade of a directory of format 1 until its store is first opened.
 	unknownPeersFileName = "UNKNOWN_PEERS"
+	// recoverySourceFileName exists from a recovery that restarts a group from this store until each of its groups has a second copy.
+	recoverySourceFileName = "RECOVERY_SOURCE"
 )
 
 func (d *dataDirectory) getOnlyCopyPath() string {
@@ -35,6 +37,30 @@ func (s *Server) markOnlyCopy() {
 			s.haltOnFailure(err)
 		}
 	})
+}
+
+func (d *dataDirectory) getRecoverySourcePath() string {
+	return filepath.Join(d.path, storeDirectoryName, recoverySourceFileName)
+}
+
+// isRecoverySource is true unless the file is known to be absent.
+func (d *dataDirectory) isRecoverySource() bool {
+	_, err := os.Lstat(d.getRecoverySourcePath())
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// storeRecoverySource implements node.Config.StoreRecoverySource.
+func (s *Server) storeRecoverySource(isSource bool) {
+	fileSystem, path := s.volume.FileSystem(), s.directory.getRecoverySourcePath()
+	var err error
+	if isSource {
+		err = durable.WriteFile(fileSystem, path, nil)
+	} else if err = fileSystem.Remove(path); err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = durable.SyncDirectory(fileSystem, filepath.Dir(path))
+	}
+	if err != nil {
+		s.haltOnFailure(err)
+	}
 }
 
 // classifyStore records whether the store of the started node is an only copy.
@@ -70,6 +96,10 @@ func (d *dataDirectory) checkRebuildable() error {
 		if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+	}
+	if d.isRecoverySource() {
+		return fmt.Errorf("%s may be the only copy of a shard since `primakv recover`, and stays in place: %s; "+
+			"to give up its damaged replicas instead, delete %s and start this node again", storePath, advice, d.getRecoverySourcePath())
 	}
 	return nil
 }

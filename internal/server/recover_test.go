@@ -3,17 +3,17 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/admin"
+	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/generation"
-	"github.com/primakv/primakv/test/knownbug"
 )
 
 // startOnlySurvivor returns the running node of a cluster of three, and the configuration of a recovery without the others.
@@ -70,20 +70,70 @@ func TestRecoverReportsNoSuccessBesideADamagedManifest(t *testing.T) {
 	}
 }
 
-// See journal/bug-recover-trusts-an-unverified-copy.md.
+// damageStoppedNode stops server, damages its manifest, and returns the configuration for its restart.
+func damageStoppedNode(t *testing.T, server *Server) Config {
+	require.NoError(t, server.Close())
+	config := server.config
+	config.Listen = server.Address()
+	require.NoError(t, overwriteFileStart(findEngineManifest(t, config)))
+	return config
+}
+
 func TestOnlyCopyAfterARecoveryStaysInPlace(t *testing.T) {
 	survivor, recoveryConfig := startOnlySurvivor(t)
 	require.NoError(t, runRecovery(t, survivor, recoveryConfig))
+	config := damageStoppedNode(t, survivor)
+	for range 2 { // A refusal keeps the file.
+		_, err := Start(config)
+		require.ErrorContains(t, err, "may be the only copy")
+		require.ErrorContains(t, err, "delete "+survivor.directory.getRecoverySourcePath())
+		require.Empty(t, listDamagedDirectories(t, config))
+	}
+
+	require.NoError(t, os.Remove(survivor.directory.getRecoverySourcePath()))
+	startServer(t, config)
+	require.Len(t, listDamagedDirectories(t, config), 1)
+}
+
+func waitUntilRecoverySourceIsCleared(t *testing.T, server *Server) {
+	require.Eventually(t, func() bool { return !server.directory.isRecoverySource() }, testTimeout, 10*time.Millisecond)
+}
+
+func TestRecoverySourceIsMovedAsideOnceItsGroupsAreReplicated(t *testing.T) {
+	survivor, recoveryConfig := startOnlySurvivor(t)
+	require.NoError(t, runRecovery(t, survivor, recoveryConfig))
+	require.FileExists(t, survivor.directory.getRecoverySourcePath())
+	for range 2 {
+		config := newConfig(t)
+		config.Join, config.RuntimeDirectory = []string{survivor.Address()}, t.TempDir()
+		startServer(t, config)
+	}
+	waitUntilRecoverySourceIsCleared(t, survivor)
+
+	config := damageStoppedNode(t, survivor)
+	startServer(t, config)
+	require.Len(t, listDamagedDirectories(t, config), 1)
+}
+
+func TestRecoverySourceOfAnEarlierProcessIsCleared(t *testing.T) {
+	config := createStoppedNode(t, 3)
+	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, storeDirectoryName, recoverySourceFileName), nil, 0o600))
+	waitUntilRecoverySourceIsCleared(t, startServer(t, config))
+}
+
+func TestRecoverReportsNoSuccessWithoutTheFormatMarkerOfTheEngine(t *testing.T) {
+	survivor, config := startOnlySurvivor(t)
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(findEngineManifest(t, survivor.config)), "marker.format-version.*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	var failure *generation.VerificationError
+	require.ErrorAs(t, runRecovery(t, survivor, config), &failure)
+	require.Contains(t, failure.DamagedShards, uint32(0))
+
 	require.NoError(t, survivor.Close())
-	config := survivor.config
-	config.Listen = survivor.Address()
-	require.NoError(t, overwriteFileStart(findEngineManifest(t, config)))
-	if server, err := Start(config); err == nil {
-		require.NoError(t, server.Close())
-	}
-	var violation error
-	if paths := listDamagedDirectories(t, config); len(paths) > 0 {
-		violation = fmt.Errorf("the only copy of all groups was moved to %s", paths[0])
-	}
-	knownbug.Expect(t, violation)
+	_, err = Start(survivor.config)
+	require.ErrorIs(t, err, engine.ErrCorrupt)
 }

@@ -2,7 +2,7 @@
 // and the event loops, and divides the memory limit.
 //
 // A failed write or sync stops the node before it acknowledges anything that depends on it. A store
-// with a damaged log or manifest is moved aside, unless it is the only copy, and the node's next start is
+// with a damaged log or manifest is moved aside, unless it may be the only copy, and the node's next start is
 // that of an empty node, which its peers rebuild. After a storage failure, some goroutines stay blocked
 // and the data directory stays locked until the process ends.
 package server
@@ -167,6 +167,8 @@ func (s *Server) startNode() error {
 		OpenCommitMarker:    s.openCommitMarker,
 		VerifyOnlyCopy:      s.verifyPersistentMarker,
 		MarkOnlyCopy:        s.markOnlyCopy,
+		StoreRecoverySource: s.storeRecoverySource,
+		IsRecoverySource:    s.directory.isRecoverySource(),
 		CallOnNewConnection: s.network.pool.CallOnNewConnection,
 		CheckCertificate:    checkCertificate,
 		VersionRetention:    s.config.VersionRetention,

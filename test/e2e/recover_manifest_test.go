@@ -37,5 +37,13 @@ func TestRecoverReportsNoSuccessBesideADamagedEngineManifest(t *testing.T) {
 
 	require.NoError(t, cluster.Kill(0))
 	require.NoError(t, cluster.Restart(0))
+	waitUntil(t, "node 1 has refused to start", func() bool { return !cluster.IsRunning(0) })
+	log, err := os.ReadFile(cluster.LogPath(0))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "may be the only copy")
+	require.Empty(t, listPaths("damaged-*"))
+
+	require.NoError(t, os.Remove(filepath.Join(cluster.NodeDirectory(0), "store", "RECOVERY_SOURCE")))
+	require.NoError(t, cluster.Restart(0))
 	waitUntil(t, "node 1 has moved its store aside", func() bool { return len(listPaths("damaged-*")) > 0 })
 }
