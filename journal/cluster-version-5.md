@@ -24,6 +24,7 @@ These later changes are not gated either. A reviewer (a model) checked them by r
 | `stored_bytes` in reports and the status; `ReplicaStatus.replicated_term`, `replicated_index`, `member_replica_ids`; `has_unfinished_rebuild` | They are only sent. An old node leaves them empty. |
 | `VerifyShardsRequest` | `recover` does not send it to an old node, and names that node's shards as unchecked. Its author ran that on real processes. |
 | `ReplicaStatus.commit_term` and `pre_vote_hold_ns`, `ReportResponse.missing_commits`, `ReplicaLog.reported_commit`, `NodeInspection.commits` | They are only sent. An old node neither reports a commit nor withholds a pre-vote, and the response of an old metadata leader ends the wait. |
+| `RaftMessage.commit` and `commit_term` in a health probe | They are only sent. An old node leaves them empty, and ignores them. |
 | the cancellation of a pending version | It clears a field that the old release has. |
 
 `NodeIdentity.watched_runs`, `FreezeRequest.takeover_count`, `MetadataState.commits` and `ReplicaState.term_ends` are gated.

@@ -21,9 +21,11 @@ func (h *Host) newHealthMonitor() *health.Monitor {
 		NodeID: h.config.NodeID, Loop: h.config.Loops[0], Interval: h.config.Timing.HeartbeatInterval, Logger: h.config.Logger,
 		Dependencies: h.config.Dependencies, Sender: backlogCounter, GetDiskSpace: h.config.GetDiskSpace, LockMemoryLimit: h.config.LockMemoryLimit,
 		SendProbe: func(nodeID uint32, probe *wire.HealthProbe) {
-			h.workers[0].send(&wire.RaftMessage{
+			message := &wire.RaftMessage{
 				Group: keyspace.MetadataGroup, From: keyspace.MakeReplicaID(0, h.config.NodeID), To: keyspace.MakeReplicaID(0, nodeID), Probe: probe,
-			})
+			}
+			h.workers[0].addMetadataCommit(message)
+			h.workers[0].send(message)
 		},
 	})
 }

@@ -54,6 +54,7 @@ type Host struct {
 
 	repairedWorkerCount   atomic.Int32 // The workers that have reset worker.hasLostRecords.
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
+	hasUnknownPeer        atomic.Bool  // A node that was not in the map has sent a health probe since the start.
 
 	outgoingSnapshots outgoingSnapshotSlots
 	incomingSnapshots incomingSnapshotSlots

@@ -19,12 +19,16 @@ func (h *Host) SetReportedCommits(commits []*wire.ShardCommit) {
 	for _, w := range h.workers {
 		w.loop.Post(func() {
 			for _, commit := range commits {
-				if position := (recovery.Position{Term: commit.Term, Index: commit.Index}); w.reportedCommits[commit.Shard].IsBefore(position) {
-					w.reportedCommits[commit.Shard] = position
-				}
+				w.raiseReportedCommit(commit.Shard, recovery.Position{Term: commit.Term, Index: commit.Index})
 			}
 			w.releasePreVotes()
 		})
+	}
+}
+
+func (w *worker) raiseReportedCommit(group keyspace.GroupID, commit recovery.Position) {
+	if w.reportedCommits[group].IsBefore(commit) {
+		w.reportedCommits[group] = commit
 	}
 }
 
@@ -33,14 +37,19 @@ func (w *worker) awaitReportedCommits() {
 	if timeout := w.config.ReportedCommitsTimeout; timeout > 0 {
 		w.isAwaitingReportedCommits, w.reportedCommitsDeadline = true, w.loop.Now()+timeout
 		w.loop.After(timeout, w.releasePreVotes)
+		w.awaitProbes()
 	}
 }
 
 func (w *worker) releasePreVotes() {
-	if !w.isAwaitingReportedCommits {
-		return
+	if w.isAwaitingReportedCommits {
+		w.isAwaitingReportedCommits, w.isAwaitingProbes = false, false
+		w.retryHeldPreVotes()
 	}
-	w.isAwaitingReportedCommits = false
+}
+
+// retryHeldPreVotes passes each held message to withholdsPreVote again.
+func (w *worker) retryHeldPreVotes() {
 	for _, r := range slices.Clone(w.replicas) {
 		held := r.heldPreVotes
 		r.heldPreVotes = nil
@@ -59,15 +68,22 @@ func (w *worker) releasePreVotes() {
 // awaitsReportedCommit is false if all nodes with replicas have one of this shard, since no other disk can then know of its commits.
 func (r *replica) awaitsReportedCommit() bool {
 	return r.worker.isAwaitingReportedCommits && r.group != keyspace.MetadataGroup && !r.recovery.IsTrusted() &&
-		len(r.worker.topology.replicaCounts) > len(r.getDesiredNodes())
+		(len(r.worker.topology.replicaCounts) > len(r.getDesiredNodes()) || r.worker.host.hasUnknownPeer.Load())
 }
+
+// awaitsProbes is false once a metadata leader has answered the node. See added_nodes.go.
+func (r *replica) awaitsProbes() bool { return r.worker.isAwaitingProbes && !r.recovery.IsTrusted() }
 
 // getPreVoteHold returns ReplicaStatus.PreVoteHoldNs. A frozen replica takes part in no election, with or without the hold.
 func (r *replica) getPreVoteHold() time.Duration {
-	if !r.awaitsReportedCommit() || r.worker.isFrozen {
-		return 0
+	switch w := r.worker; {
+	case w.isFrozen:
+	case r.awaitsReportedCommit():
+		return max(w.reportedCommitsDeadline-w.loop.Now(), time.Nanosecond)
+	case r.awaitsProbes():
+		return max(w.probesDeadline-w.loop.Now(), time.Nanosecond)
 	}
-	return max(r.worker.reportedCommitsDeadline-r.worker.loop.Now(), time.Nanosecond)
+	return 0
 }
 
 // getReportedCommit returns the zero Position unless the node knows of a commit in its generation.
@@ -86,7 +102,7 @@ func (r *replica) stepDownIfBehindReportedCommit() bool {
 	if !(recovery.Position{Term: r.store.term, Index: r.store.lastIndex()}).IsBefore(commit) {
 		return false
 	}
-	r.logger.Warn("stepping down: the log lacks a reported commit, so this leader is deposed or the shard has resumed on old disks",
+	r.logger.Warn("stepping down: the log lacks a reported commit, so this leader is deposed or the group has resumed on old disks",
 		"term", r.store.term, "commit_term", commit.Term, "commit_index", commit.Index)
 	r.stepDownToTerm(max(r.store.term+1, commit.Term))
 	return true
@@ -98,12 +114,12 @@ func (r *replica) refusesLog(last recovery.Position) bool {
 }
 
 // withholdsPreVote takes a pre-vote request, or the replica's own pre-vote, of a candidate whose log ends at last. It reports whether
-// message is dropped, or held until releasePreVotes. Raft still rejects a shorter log, whose candidate may learn a commit from that.
+// message is dropped, or held until retryHeldPreVotes. Raft still rejects a shorter log, whose candidate may learn a commit from that.
 func (r *replica) withholdsPreVote(message *wire.RaftMessage, last recovery.Position) bool {
 	switch {
 	case last.IsBefore(r.store.getLast()):
 		return false
-	case r.awaitsReportedCommit():
+	case r.awaitsReportedCommit(), r.awaitsProbes():
 		r.heldPreVotes = slices.DeleteFunc(r.heldPreVotes, func(held *wire.RaftMessage) bool { return held.From == message.From })
 		r.heldPreVotes = append(r.heldPreVotes, message.CloneVT())
 		return true

@@ -49,6 +49,8 @@ func (r *replica) explainWait() string {
 		return "receiving a snapshot"
 	case r.leaderID == 0 && r.awaitsReportedCommit():
 		return "no leader: asking the metadata leader for the last commit of the shard"
+	case r.leaderID == 0 && r.awaitsProbes():
+		return "no leader: the node has just started, and waits for probes from nodes that its map may lack"
 	case r.leaderID == 0 && r.role == raft.StatePreCandidate && r.refusesLog(r.store.getLast()):
 		return fmt.Sprintf("no leader: the log lacks the committed entry at index %d; start a node that has it, or run `primakv recover`", r.getReportedCommit().Index)
 	case r.leaderID == 0 && r.role == raft.StatePreCandidate:

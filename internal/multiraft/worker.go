@@ -36,6 +36,8 @@ type worker struct {
 	reportedCommits           map[keyspace.GroupID]recovery.Position // See reported_commit.go.
 	isAwaitingReportedCommits bool
 	reportedCommitsDeadline   time.Duration
+	isAwaitingProbes          bool // See added_nodes.go.
+	probesDeadline            time.Duration
 
 	nextTickAt      time.Duration
 	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.
@@ -186,6 +188,7 @@ func (w *worker) handleFrame(frame *wire.Frame, responder rpc.Responder) {
 
 func (w *worker) routeMessage(message *wire.RaftMessage) {
 	if message.Probe != nil && w.index == 0 {
+		w.recordProbeSender(message)
 		w.host.health.HandleProbe(keyspace.GetNodeID(message.From), message.Probe)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/test/knownbug"
 )
@@ -46,14 +47,14 @@ func TestTwoLostDisksDoNotResumeWithoutTheirWrites(t *testing.T) {
 	}
 }
 
-// The copies have a map of three nodes, so their replicas do not wait for the metadata replicas on nodes 4 and 5.
-func TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites(t *testing.T) {
-	c := startCluster(t, 3, 1, Config{})
+// writeAfterGrowth grows a cluster of three nodes to nodeCount while node 1 is down, writes the value "new", and stops nodes 2 and 3.
+// It returns their copies from before the growth.
+func (c *cluster) writeAfterGrowth(nodeCount int) (copies map[int]*process) {
 	c.writeValue("old")
 	c.scheduler.Advance(time.Second)
-	copies := map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
+	copies = map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
 	c.stopNode(1)
-	for number := 4; number <= 5; number++ {
+	for number := 4; number <= nodeCount; number++ {
 		c.startEmptyNode(number, 2, 3)
 		c.waitUntilMember(number, "test")
 	}
@@ -62,13 +63,55 @@ func TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites(t *testing.T) {
 	c.scheduler.Advance(reportDelay)
 	c.stopNode(2)
 	c.stopNode(3)
+	return copies
+}
+
+func (c *cluster) startOnCopies(copies map[int]*process) {
 	c.restartNode(1)
 	for number := 2; number <= 3; number++ {
-		require.NoError(t, c.startNode(number, copies[number]))
+		require.NoError(c.t, c.startNode(number, copies[number]))
 	}
+}
+
+// The copies have a map of three nodes, and are a recovery quorum of the metadata group in its old configuration.
+func TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites(t *testing.T) {
+	for _, nodeCount := range []int{5, 7} {
+		for _, downtime := range []time.Duration{0, 5 * time.Second} {
+			t.Run(fmt.Sprintf("nodes=%d/downtime=%v", nodeCount, downtime), func(t *testing.T) {
+				c := startCluster(t, 3, 1, Config{})
+				copies := c.writeAfterGrowth(nodeCount)
+				c.scheduler.Advance(downtime)
+				c.startOnCopies(copies)
+				c.requireNoLeaderOfFirstShard()
+
+				// The replicas on the added nodes would not follow a leader of the old configuration.
+				metadata := c.getStatus().Metadata
+				require.Len(t, metadata.Replicas, 5)
+				for _, replica := range metadata.Replicas {
+					require.Equal(t, metadata.LeaderNodeId, replica.LeaderNodeId)
+					require.False(t, replica.Recovering)
+				}
+
+				var refusal *generation.DataLossError
+				_, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{})))
+				require.ErrorAs(t, err, &refusal)
+				require.Equal(t, []keyspace.GroupID{1}, c.recoverWithLoss().LossyShards)
+				require.Equal(t, "old", c.readValue())
+			})
+		}
+	}
+}
+
+// The directories cannot be told from those of a cluster of three nodes after a power loss.
+func TestTwoCopiesFromBeforeAGrowthDoNotResumeWhileTheAddedNodesAreDown(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	copies := c.writeAfterGrowth(5)
+	c.stopNode(4)
+	c.stopNode(5)
+	c.startOnCopies(copies)
 	c.scheduler.Advance(30 * time.Second)
 	var violation error
-	if status := c.getStatus(); status != nil && status.Shards[0].LeaderNodeId != 0 && c.readValue() != "new" {
+	if status := c.getStatus(); status != nil && status.Shards[0].LeaderNodeId != 0 {
 		violation = fmt.Errorf("shard 1 has resumed with the value %q, expected no leader", c.readValue())
 	}
 	knownbug.Expect(t, violation)
