@@ -24,7 +24,7 @@ The change only delays pre-votes, or refuses them to a log that lacks a committe
 
 **Tests.** `TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites` failed before in its four cases. The tester's script on five processes passed 3 of 3 runs, and failed without the fix.
 
-**Cost.** An election that needs a restarted replica ends no earlier than 0.7 s after its start. These are the seconds until a transaction on 16 shards committed, on three processes of a shared machine, as the median and range of 7 runs:
+**Cost.** Without a metadata leader, an election that needs a restarted replica ends no earlier than 0.7 s after its start. These are the seconds until a transaction on 16 shards committed, on three processes of a shared machine, as the median and range of 7 runs:
 
 | event | before | after |
 | --- | --- | --- |
