@@ -112,9 +112,7 @@ func (c *Client) assembleStatus(ctx context.Context, leaderView *wire.ClusterSta
 			}
 		}
 		if len(unasked) == 0 {
-			status := clusterstatus.Assemble(clusterMap, reports)
-			clusterstatus.AddRequestErrors(status, errorsByAddress)
-			return status, nil
+			return clusterstatus.AssembleWithErrors(clusterMap, reports, errorsByAddress), nil
 		}
 		newestAddress, newestVersion := "", clusterMap.Version
 		fetched, errs := c.fetchReports(ctx, unasked, leaderView)

@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"crypto/x509"
 	"fmt"
 	"slices"
 	"strconv"
@@ -22,8 +23,8 @@ const electionAction = "wait for the election; if it does not end, check the net
 type diagnosis struct{ condition, action string }
 
 // listProblems returns the problems of groups without a leader, of nodes, and of other groups.
-func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wire.Problem {
-	d := diagnoser{clusterMap: clusterMap, status: status, isLive: make(map[uint32]bool), targetCount: countTargets(status.Nodes)}
+func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus, errorsByAddress map[string]error) []*wire.Problem {
+	d := diagnoser{clusterMap: clusterMap, status: status, errorsByAddress: errorsByAddress, isLive: make(map[uint32]bool), targetCount: countTargets(status.Nodes)}
 	observation := ObserveCluster(status)
 	d.isDrainBlocked = placement.FindBlockedDrains(clusterMap, observation)
 	d.isReplacementBlocked = placement.FindBlockedReplacements(clusterMap, observation)
@@ -32,10 +33,7 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 		if d.isLive[node.Id] = node.Live; node.Version.GetIsIncompatible() {
 			nodeProblems = append(nodeProblems, describeIncompatibleNode(status, node))
 		} else if !node.Live {
-			nodeProblems = append(nodeProblems, &wire.Problem{
-				Description: describeMissingReport(node),
-				Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
-			})
+			nodeProblems = append(nodeProblems, d.describeMissingReport(node))
 		} else if node.Health.GetCondition() >= wire.HealthCondition_HEALTH_SLOW {
 			nodeProblems = append(nodeProblems, &wire.Problem{
 				Description: fmt.Sprintf("node %d at %s %s", node.Id, node.Address, health.DescribeHealth(node.Health)),
@@ -49,8 +47,25 @@ func listProblems(clusterMap *wire.ClusterMap, status *wire.ClusterStatus) []*wi
 		diagnoseGroups(groups, d.diagnoseReplacement), diagnoseZones(status.Nodes))
 }
 
-func describeMissingReport(node *wire.NodeStatus) string {
-	return fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount)
+func (d diagnoser) describeMissingReport(node *wire.NodeStatus) *wire.Problem {
+	problem := &wire.Problem{
+		Description: fmt.Sprintf("node %d at %s is not reporting (shard replicas: %d)", node.Id, node.Address, node.ReplicaCount),
+		Action:      fmt.Sprintf("start it or repair its network; if it is lost, run `primakv node remove %s`", node.Address),
+	}
+	if err := d.errorsByAddress[node.Address]; err != nil {
+		problem.Description += ": " + describeRequestError(err)
+	}
+	if d.hasExpiredCertificate(node) {
+		problem.Action = health.GetRepairAction(wire.DelayCause_DELAY_CERTIFICATE)
+	}
+	return problem
+}
+
+// hasExpiredCertificate reports whether node has no report because it has presented an expired certificate, which shows that it runs.
+// The cause arrives as the text of a wire.Error.
+func (d diagnoser) hasExpiredCertificate(node *wire.NodeStatus) bool {
+	err := d.errorsByAddress[node.Address]
+	return !node.Live && err != nil && strings.Contains(err.Error(), x509.CertificateInvalidError{Reason: x509.Expired}.Error())
 }
 
 // describeRequestError keeps another cluster's ID out of the status. The cause arrives as the text of a wire.Error.
@@ -59,17 +74,6 @@ func describeRequestError(err error) string {
 		return "its address leads to a node of another cluster"
 	}
 	return err.Error()
-}
-
-// AddRequestErrors adds to the problem of each node that is not live why the request for its report failed.
-func AddRequestErrors(status *wire.ClusterStatus, errorsByAddress map[string]error) {
-	for _, node := range status.Nodes {
-		if err := errorsByAddress[node.Address]; err != nil && !node.Live && !node.Version.GetIsIncompatible() {
-			description := describeMissingReport(node)
-			index := slices.IndexFunc(status.Problems, func(problem *wire.Problem) bool { return problem.Description == description })
-			status.Problems[index].Description += ": " + describeRequestError(err)
-		}
-	}
 }
 
 func adviseRepair(node *wire.NodeStatus) string {
@@ -102,6 +106,7 @@ type diagnoser struct {
 	isReplacementBlocked []bool // Likewise.
 	status               *wire.ClusterStatus
 	clusterMap           *wire.ClusterMap
+	errorsByAddress      map[string]error // The failed requests for reports.
 	isLive               map[uint32]bool
 	targetCount          int
 }
@@ -208,7 +213,21 @@ func (d diagnoser) describeRestarts(nodeIDs []uint32) string {
 	return fmt.Sprintf("the replicas on %s have restarted or paused and may be stale copies", d.nameNodes(nodeIDs))
 }
 
+// adviseRenewal returns the action for those of downIDs whose certificate has expired, or "" if there are none.
+func (d diagnoser) adviseRenewal(downIDs []uint32) string {
+	names := nameMatchingNodes(d.status, func(node *wire.NodeStatus) bool {
+		return slices.Contains(downIDs, node.Id) && d.hasExpiredCertificate(node)
+	})
+	if names == "" {
+		return ""
+	}
+	return fmt.Sprintf("on %s, %s", names, health.GetRepairAction(wire.DelayCause_DELAY_CERTIFICATE))
+}
+
 func (d diagnoser) adviseStart(downIDs []uint32) string {
+	if renewal := d.adviseRenewal(downIDs); renewal != "" {
+		return renewal
+	}
 	return fmt.Sprintf("start %s; if that is impossible, %s", d.nameNodes(downIDs), d.adviseRecovery())
 }
 
@@ -222,6 +241,9 @@ func (d diagnoser) adviseRecovery() string {
 	}
 	if names := nameMatchingNodes(d.status, func(node *wire.NodeStatus) bool { return node.Version.GetIsIncompatible() }); names != "" {
 		return "first " + d.adviseRelease(names)
+	}
+	if renewal := d.adviseRenewal(downIDs); renewal != "" {
+		return "first, " + renewal
 	}
 	command := "primakv recover"
 	if len(downIDs) > 0 {

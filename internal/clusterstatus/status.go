@@ -16,6 +16,11 @@ import (
 // Assemble returns the status of the cluster without its watermarks. reports holds at most one
 // report per running node, in ascending order of node ID, and may have nil elements.
 func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.ClusterStatus {
+	return AssembleWithErrors(clusterMap, reports, nil)
+}
+
+// AssembleWithErrors is Assemble, with the errors of the failed requests for reports, which it uses in the problems.
+func AssembleWithErrors(clusterMap *wire.ClusterMap, reports []*wire.NodeReport, errorsByAddress map[string]error) *wire.ClusterStatus {
 	status := &wire.ClusterStatus{ClusterId: clusterMap.ClusterId, MapVersion: clusterMap.Version, Ready: true}
 	nodes := make([]*wire.NodeStatus, len(clusterMap.Nodes)) // Indexed by node ID - 1.
 	for index, node := range clusterMap.Nodes {
@@ -46,7 +51,7 @@ func Assemble(clusterMap *wire.ClusterMap, reports []*wire.NodeReport) *wire.Clu
 	status.Nodes = slices.DeleteFunc(nodes, func(node *wire.NodeStatus) bool { return node.State == wire.NodeState_REMOVED })
 	addUpgradeStatus(clusterMap, status)
 	replaceWaitReasons(status)
-	status.Problems = listProblems(clusterMap, status)
+	status.Problems = listProblems(clusterMap, status, errorsByAddress)
 	checkRecovery(clusterMap, reports, status)
 	status.Problems = append(status.Problems, listDiskProblems(status.Nodes)...)
 	checkBalance(clusterMap, status)
