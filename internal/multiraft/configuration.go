@@ -39,8 +39,28 @@ func (r *replica) listSettledMembers() (voters, learners []uint64) {
 	return voters, slices.DeleteFunc(slices.Concat(r.applied.Voters, r.applied.Learners), func(id uint64) bool { return slices.Contains(voters, id) })
 }
 
-// proposeChange begins a change of the replica id.
+// maxPaddingEntryCount bounds the entries of one call of proposePadding, and so its memory.
+const maxPaddingEntryCount = 4096
+
+// proposePadding extends the log toward targetIndex with empty entries. They change no state, and need the same quorum as a configuration change.
+func (r *replica) proposePadding(targetIndex uint64) {
+	entries := make([]*raftpb.Entry, min(targetIndex-r.store.lastIndex(), maxPaddingEntryCount))
+	for index := range entries {
+		entries[index] = new(raftpb.Entry)
+	}
+	// The proposal is dropped if this tick has ended the leadership.
+	if r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id), Entries: entries}) == nil {
+		r.leadership.changeIndex = r.store.lastIndex() + uint64(len(entries))
+	}
+}
+
+// proposeChange begins a change of the replica id, or prepares its removal. A recovery from a learner keeps that ID, but may discard
+// the entry that added it. The removal must follow that index: hasRemoved relies on it, and so does the order of the node's IDs.
 func (r *replica) proposeChange(kind raftpb.ConfChangeType, id uint64) {
+	if additionIndex := keyspace.GetIncarnation(id); kind == raftpb.ConfChangeRemoveNode && additionIndex > r.store.lastIndex() {
+		r.proposePadding(additionIndex)
+		return
+	}
 	change := &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &id}}}
 	if kind == raftpb.ConfChangeAddNode || r.isVoter(id) {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()

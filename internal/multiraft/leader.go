@@ -32,7 +32,7 @@ type leadership struct {
 	isProbeDue bool
 
 	ageTicks       int
-	changeIndex    uint64 // The index of the last proposed configuration change.
+	changeIndex    uint64 // The index of the last proposed configuration change, or of the padding before it.
 	lastTickCommit uint64 // The commit index at the previous tick.
 	readyCount     uint64
 	snapshotCount  uint64
