@@ -39,10 +39,13 @@ func (v *Volume) runWithSpace(category vfs.DiskWriteCategory, size int, operatio
 	if isCompaction && !diskspace.HasRoomFor(v.GetSpace(), v.unmeasuredBytes.Load()+int64(size)) {
 		return &CompactionSpaceError{syscall.ENOSPC}
 	}
+	// isStopping is read before each attempt, because an attempt that precedes the stop may have missed freed space.
+	wasStopping := v.isStopping.Load()
 	err := operation()
 	if IsOutOfSpace(err) {
 		v.failingWriteCount.Add(1)
-		for v.shouldRetry(err, size, !isCompaction) {
+		for v.shouldRetry(err, size, !isCompaction && !wasStopping) {
+			wasStopping = v.isStopping.Load()
 			err = operation()
 		}
 		if v.failingWriteCount.Add(-1) == 0 && err == nil {

@@ -98,7 +98,7 @@ func (v *Volume) TrackLog(getSize func() uint64) { v.getLogSize.Store(&getSize) 
 // MarkStarted ends the node's start, in which a write may use all of the ballast, and fails instead of waiting.
 func (v *Volume) MarkStarted() { v.hasStarted.Store(true) }
 
-// StopWaiting fails the writes that wait for space, now and later.
+// StopWaiting fails the writes that wait for space, now and later, if their next attempt finds none.
 func (v *Volume) StopWaiting() { v.isStopping.Store(true) }
 
 func (v *Volume) pollSpace() {
@@ -220,7 +220,7 @@ func (v *Volume) shouldRetry(err error, size int, mayWait bool) bool {
 	isReleased := v.ballast.release(int64(size), v.hasStarted.Load())
 	v.mutex.Unlock()
 	v.requestMeasurement()
-	if isReleased || !mayWait || !v.hasStarted.Load() || v.isStopping.Load() {
+	if isReleased || !mayWait || !v.hasStarted.Load() {
 		return isReleased
 	}
 	if !v.hasLoggedWait.Swap(true) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -83,6 +84,20 @@ func TestStopEndsAWaitAndTheNextStartHasSpace(t *testing.T) {
 	restarted := openVolume(t, disk, v.directory)
 	require.NoError(t, writeFile(restarted, "manifest", vfs.WriteCategoryUnspecified, make([]byte, 1<<20)))
 	require.True(t, IsOutOfSpace(writeFile(restarted, "table", vfs.WriteCategoryUnspecified, make([]byte, 2<<20))))
+}
+
+// See journal/bug-stop-fails-a-write-that-has-space.md.
+func TestWriteSucceedsIfSpaceIsFreedBeforeAStop(t *testing.T) {
+	v, _ := startFullVolume(t)
+	require.NoError(t, v.runWithSpace(vfs.WriteCategoryUnspecified, testCapacity, func() error {
+		if v.isStopping.Load() {
+			return nil
+		}
+		if v.ballast.getSize() <= startBallastSize {
+			v.StopWaiting() // The space is freed during this attempt.
+		}
+		return syscall.ENOSPC
+	}))
 }
 
 func TestCompactionFailsInsteadOfWaiting(t *testing.T) {
