@@ -98,6 +98,7 @@ type Pebble struct {
 	tableSignal               chan struct{} // It wakes reclaimDeletedSpace.
 
 	verifications verificationQueue
+	metrics       metricsCache
 
 	background     sync.WaitGroup
 	stopBackground context.CancelFunc

@@ -1,5 +1,14 @@
 package engine
 
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// metricsTimeout bounds the wait for DB.Metrics, which blocks during a write of the manifest, as on a full or hung disk.
+const metricsTimeout = time.Second
+
 // PebbleMetrics describes an engine's use of disk and memory.
 type PebbleMetrics struct {
 	DiskBytes           uint64
@@ -11,8 +20,41 @@ type PebbleMetrics struct {
 	BlockCacheMisses    int64
 }
 
-// GetMetrics may run concurrently with every method but Close.
+// metricsCache lets the callers of GetMetrics share one call of DB.Metrics.
+type metricsCache struct {
+	mutex       sync.Mutex
+	latest      PebbleMetrics
+	refreshDone <-chan struct{} // Closed at the end of the running call or after metricsTimeout; nil without such a call.
+}
+
+// GetMetrics returns the previous values, or zeros, if the current ones take longer than metricsTimeout.
+// It may run concurrently with every method but Close.
 func (p *Pebble) GetMetrics() PebbleMetrics {
+	<-p.startMetricsRefresh()
+	p.metrics.mutex.Lock()
+	defer p.metrics.mutex.Unlock()
+	return p.metrics.latest
+}
+
+func (p *Pebble) startMetricsRefresh() (done <-chan struct{}) {
+	cache := &p.metrics
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.refreshDone == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), metricsTimeout)
+		cache.refreshDone = ctx.Done()
+		p.background.Go(func() {
+			defer cancel()
+			metrics := p.readMetrics()
+			cache.mutex.Lock()
+			defer cache.mutex.Unlock()
+			cache.latest, cache.refreshDone = metrics, nil
+		})
+	}
+	return cache.refreshDone
+}
+
+func (p *Pebble) readMetrics() PebbleMetrics {
 	metrics := p.db.Metrics()
 	return PebbleMetrics{
 		DiskBytes:           metrics.DiskSpaceUsage(),
