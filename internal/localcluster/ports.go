@@ -23,8 +23,8 @@ const (
 )
 
 // portReleaseTimeout is how long a resumed cluster waits for the killed nodes of its previous run
-// to finish exiting.
-const portReleaseTimeout = 2 * time.Second
+// to finish exiting. A process keeps its port until its sync returns, and a disk counts as hung only after 10 s.
+const portReleaseTimeout = 10 * time.Second
 
 // PortReservations holds TCP ports that no other PortReservations gets, in any process, even while
 // nothing listens on them. The lock on a port is a UDP socket with the same number. The zero value

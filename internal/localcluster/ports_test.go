@@ -7,7 +7,10 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -82,4 +85,21 @@ func TestChildProcessInheritsNoSocketOfAPortCheck(t *testing.T) {
 	for range 200 {
 		require.Equal(t, expectedCount, countChildSockets())
 	}
+}
+
+// See journal/bug-local-does-not-resume-beside-a-slow-exit.md.
+func TestResumeWaitsForASlowExitButNotForever(t *testing.T) {
+	var ports PortReservations
+	defer ports.Release()
+	addresses, err := ports.Reserve(1)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", addresses[0])
+	require.NoError(t, err)
+	defer listener.Close()
+	nodes := []nodeAddresses{{Listen: addresses[0]}}
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorIs(t, waitUntilPortsAreFree(t.Context(), nodes), syscall.EADDRINUSE)
+		time.AfterFunc(9*time.Second, func() { listener.Close() })
+		require.NoError(t, waitUntilPortsAreFree(t.Context(), nodes))
+	})
 }

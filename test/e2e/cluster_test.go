@@ -40,7 +40,7 @@ func startLocal(t *testing.T, dataDirectory string, arguments ...string) localRu
 	printLogsOnFailure(t, dataDirectory)
 	run := localRun{process: newCLI(t).start(append([]string{"local", "--data-dir", dataDirectory, "--base-port=0"}, arguments...)...)}
 	run.waitForOutput("ready ")
-	require.Regexp(t, `^ready .* endpoints=\S+\n$`, run.stdout.String())
+	require.Regexp(t, `^ready .* endpoints=\S+\n$`, run.stdout.String(), "stderr: %s", run.stderr.String())
 	_, endpoints, _ := strings.Cut(strings.TrimSpace(run.stdout.String()), "endpoints=")
 	run.endpoints = strings.Split(endpoints, ",")
 	run.cli = newCLI(t).withEndpoints(run.endpoints...)
