@@ -161,7 +161,13 @@ func (m *commit) abortShared(cause error) {
 	id := m.prepared.ID
 	// A resumed transaction is retried by its remote caller.
 	isCancelled := func() bool { return m.done == nil || m.txn.isResumed }
+	// A cancellation reports before the response, which releases the reservations. So WaitForReleases includes the Abort.
+	finish := func() {}
+	if len(m.txn.reservedKeys) > 0 && !m.router.IsUnreachable(m.primaryShard) {
+		finish = m.txn.trackRelease()
+	}
 	m.callUntilAnswered(m.newCommitAbortRequest(cause), isCancelled, func(response *wire.Response) {
+		defer finish()
 		decided, ok := readDecision(id, response)
 		switch {
 		case !ok:

@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -64,4 +66,54 @@ func TestWaitForReleasesCoversTheFinalizeOfADelegatedCommit(t *testing.T) {
 			require.EqualExportedValues(t, expected, finalizes[0].GetFinalize())
 		})
 	}
+}
+
+func TestWaitForReleasesCoversTheAbortOfACancelledDelegatedCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		abortResponse *wire.Response
+		releaseCount  int // The release, and the Finalize that follows a decision.
+	}{
+		"aborted":     {abortedResponse, 2},
+		"unavailable": {newFailure(wire.ErrorCode_UNAVAILABLE), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			txn := h.begin(Options{})
+			h.fetchReservedEntry(txn, false)
+			h.forwardToShard4()
+			committed, task := h.commit(h.put(txn, key1, key2, key3))
+			h.takePendingCallback("forward@4") // The delegate never answers.
+			task.Cancel(context.Canceled)
+			h.skipSent()
+			require.ErrorIs(t, committed.err, ErrOutcomeUnknown)
+
+			released := h.newResult()
+			txn.WaitForReleases(released.set)
+			h.skipSent()
+			require.False(t, released.isDone)
+			h.answer(wrapResponse(t, test.abortResponse), "forward@4")
+			for range test.releaseCount {
+				require.False(t, released.isDone)
+				h.answer(wrapResponse(t, emptyResponse), "forward@4")
+			}
+			released.expect()
+		})
+	}
+}
+
+func TestWaitForReleasesCoversTheAbortOfACancelledOnePhaseCommit(t *testing.T) {
+	h := newHarness(t)
+	txn := h.begin(Options{})
+	key := h.scanHead(txn, KeyRange{key1, keyspace.Successor(key1)}, map[string][]byte{string(key1): nil})
+	committed, task := h.commit(h.put(txn, key))
+	task.Cancel(context.Canceled)
+	h.skipSent()
+	require.ErrorIs(t, committed.err, ErrOutcomeUnknown)
+
+	released := h.newResult()
+	txn.WaitForReleases(released.set)
+	h.answer(abortedResponse, "abort@1")
+	require.False(t, released.isDone)
+	h.answer(emptyResponse, "releasereservations@1")
+	released.expect()
 }
