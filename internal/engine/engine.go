@@ -37,7 +37,7 @@ type Engine interface {
 	// VerifySpace starts to read all stored data of the space id, and does not block. It returns a channel that is closed
 	// once GetDamage reflects all of that data. The channel stays open if the engine is closed first.
 	VerifySpace(id SpaceID) <-chan struct{}
-	// VerifyManifest blocks while it reads the list of the tables from the device. An ErrCorrupt means that the engine
+	// VerifyManifest blocks while it reads the list of the tables, and those of NodeSpace, from the device. An ErrCorrupt means that the engine
 	// would not open again. It does not stop the engine.
 	VerifyManifest() error
 	// Flush blocks until all committed batches are durable.

@@ -153,7 +153,7 @@ func (p *Pebble) VerifyManifest() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return errors.Join(err, p.verifyFormatMarker())
+	return errors.Join(err, p.verifyFormatMarker(), p.verifyNodeSpace())
 }
 
 // verifyFormatMarker requires the marker without which Pebble opens no existing database. Only an opening replaces it.

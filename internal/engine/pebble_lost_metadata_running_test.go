@@ -12,9 +12,13 @@ import (
 
 // damageBothCopies damages the tables of the mirrored keys of the space id before any rewrite can read one.
 func damageBothCopies(t *testing.T, engine *Pebble, id SpaceID) {
+	damageRegions(t, engine, getMirroredRegion(id), getMirroredRegion(id).getOtherCopy())
+}
+
+func damageRegions(t *testing.T, engine *Pebble, regions ...region) {
 	engine.mirrorMutex.Lock()
 	defer engine.mirrorMutex.Unlock()
-	for _, copied := range []region{getMirroredRegion(id), getMirroredRegion(id).getOtherCopy()} {
+	for _, copied := range regions {
 		tables, err := engine.listTables(pebble.WithKeyRangeFilter(copied.start, copied.end))
 		require.NoError(t, err)
 		require.NotEmpty(t, tables)
@@ -60,4 +64,26 @@ func TestLossOfMetadataInOpenEngineAffectsOnlyItsSpace(t *testing.T) {
 func TestLossOfNodeMetadataInOpenEngineIsCorruption(t *testing.T) {
 	_, failure := failOnLostMetadata(t, NodeSpace)
 	require.ErrorIs(t, failure, ErrCorrupt)
+}
+
+func TestVerificationRequiresOneIntactCopyOfNodeSpace(t *testing.T) {
+	first := getMirroredRegion(NodeSpace)
+	for name, damaged := range map[string][]region{"first": {first}, "second": {first.getOtherCopy()}, "both": {first, first.getOtherCopy()}} {
+		t.Run(name, func(t *testing.T) {
+			config := PebbleConfig{Directory: "engine", fileSystem: vfs.NewMem()}
+			engine := openEngine(t, config)
+			defer func() { require.NoError(t, engine.Close()) }()
+			setKey(engine.Space(NodeSpace), fixtureKeys[0])
+			engine.Flush()
+			engine.stopBackground() // The scrub would rewrite a damaged copy, or stop the engine.
+			engine.background.Wait()
+			require.NoError(t, engine.VerifyManifest())
+			damageRegions(t, engine, damaged...)
+			if err := engine.VerifyManifest(); len(damaged) == 2 {
+				require.ErrorIs(t, err, ErrCorrupt)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
 }

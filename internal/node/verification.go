@@ -17,7 +17,7 @@ type storeVerification struct {
 	err      error
 }
 
-// handleVerification reads the log and the manifest, and then the checkpoints. Damage to either of the first two counts for every replica,
+// handleVerification reads the log, the manifest and the identity, and then the checkpoints. Damage to any of the first three counts for every replica,
 // because the node moves its whole store aside when it next reads that record or restarts.
 func (n *Node) handleVerification(call rpc.Call, host *multiraft.Host, request *wire.VerifyShardsRequest) {
 	if failure := n.checkProcessID(request.ProcessId); failure != nil {
