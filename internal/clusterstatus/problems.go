@@ -190,6 +190,12 @@ func (d diagnoser) diagnoseLeader(group *wire.GroupStatus) diagnosis {
 			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
 			"start those nodes on their disks; if these are lost, " + d.adviseRecovery(),
 		}
+	case len(emptyIDs) > 0 && len(survivorIDs) == 0 && len(voterIDs) == 0:
+		return diagnosis{
+			fmt.Sprintf("no leader; the replicas on %s have no data", d.nameNodes(emptyIDs)),
+			"wait if the cluster is being initialized; otherwise start those nodes on their disks; " +
+				"if these are lost, restore a backup into a new cluster, or " + d.adviseRecovery(),
+		}
 	case len(voterIDs) == 1 && slices.Contains(recoveringIDs, voterIDs[0]):
 		return diagnosis{
 			fmt.Sprintf("no leader; the single voter on %s may be a copy from before its group grew", d.nameNodes(voterIDs)),

@@ -74,3 +74,14 @@ func TestShardWithoutALeaderWaitsForNoRetiredNode(t *testing.T) {
 		require.NotRegexp(t, "[bc]:1", problem.Action)
 	}
 }
+
+func TestShardWithoutAnyCopyNeedsARecoveryOrABackup(t *testing.T) {
+	for name, replicas := range map[string]map[uint32]*wire.ReplicaStatus{
+		"missing":    {1: nil, 2: nil, 3: nil, 4: nil},
+		"recovering": {1: {Recovering: true}, 2: {Recovering: true}, 3: nil, 4: nil},
+	} {
+		problem := assembleShard([]uint32{1, 2, 3}, replicas).Problems[0]
+		require.Equal(t, "shard 1: no leader; the replicas on a:1, b:1, c:1 have no data", problem.Description, name)
+		require.Contains(t, problem.Action, "restore a backup into a new cluster, or run `primakv recover`", name)
+	}
+}

@@ -40,6 +40,9 @@ func TestLeaderOfEarlierTermDoesNotCount(t *testing.T) {
 	clusterMap, reports := newHealthyCluster()
 	follower := reports[2].Replicas[4].Status
 	follower.Term, follower.LeaderNodeId = 3, 2
+	for _, report := range reports {
+		report.Replicas[4].Status.LastIndex = 9
+	}
 	status := Assemble(clusterMap, reports)
 	require.False(t, status.Ready)
 	require.Equal(t, "shard 4: no leader", status.Problems[0].Description)
