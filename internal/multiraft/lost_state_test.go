@@ -7,6 +7,7 @@ import (
 
 	"github.com/primakv/primakv/internal/engine"
 	"github.com/primakv/primakv/internal/eventloop"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 func TestReplicaWithoutIntactStateIsRebuiltAlone(t *testing.T) {
@@ -49,4 +50,20 @@ func TestPossibleOnlyCopyWithoutIntactStateIsKeptAlthoughTheMapListsPeers(t *tes
 	_, err := Open(Config{NodeID: 1, Loops: loops, Log: node.log, Engine: node.engine, MayHoldOnlyCopy: true}, c.clusterMap)
 	require.ErrorIs(t, err, engine.ErrCorrupt)
 	require.Contains(t, node.engine.ListSpaces(), space)
+}
+
+// The map is that of a recovery with one survivor. See journal/bug-advised-deletion-gives-up-intact-replicas.md.
+func TestIntactOnlyCopyOpensBesideAReplicaWithoutIntactState(t *testing.T) {
+	c := startCluster(t, 1, smallTiming, 3, threeNodes, threeNodes)
+	node, space := c.getNode(1), c.getReplica(1, 0).store.space
+	c.crash(1, 2, 3)
+	node.engine.LoseMetadata(space)
+	for _, group := range c.clusterMap.Groups {
+		group.NodeIds = []uint32{1}
+	}
+	_, err := Open(Config{NodeID: 1, Loops: []eventloop.Loop{&testProcess{testCluster: c, node: node}}, Log: node.log, Engine: node.engine}, c.clusterMap)
+	if err != nil {
+		require.ErrorIs(t, err, engine.ErrMetadataLost)
+	}
+	knownbug.Expect(t, err)
 }

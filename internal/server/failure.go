@@ -62,7 +62,7 @@ func (s *Server) explainDiskError(err error) error {
 	case volume.IsOutOfSpace(err):
 		return fmt.Errorf("node stopped because the disk of %s is full; free some space and start it again: %w", s.directory.path, err)
 	case errors.Is(err, syscall.EIO):
-		return fmt.Errorf("node stopped because the disk of %s has failed; repair it and start the node again, or, if the cluster has other nodes, "+
+		return fmt.Errorf("node stopped because the disk of %s has failed; repair it and start the node again, or, if every shard serves without this node, "+
 			"start it on an empty directory: %w", s.directory.path, err)
 	}
 	return nil

@@ -99,7 +99,7 @@ func (d *dataDirectory) checkRebuildable() error {
 	}
 	if d.isRecoverySource() {
 		return fmt.Errorf("%s may be the only copy of a shard since `primakv recover`, and stays in place: %s; "+
-			"to give up its damaged replicas instead, delete %s and start this node again", storePath, advice, d.getRecoverySourcePath())
+			"to give up all replicas of this node, including the intact ones, delete %s and start it again", storePath, advice, d.getRecoverySourcePath())
 	}
 	return nil
 }

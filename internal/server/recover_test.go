@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,6 +88,7 @@ func TestOnlyCopyAfterARecoveryStaysInPlace(t *testing.T) {
 		_, err := Start(config)
 		require.ErrorContains(t, err, "may be the only copy")
 		require.ErrorContains(t, err, "delete "+survivor.directory.getRecoverySourcePath())
+		require.ErrorContains(t, err, "all replicas of this node, including the intact ones")
 		require.Empty(t, listDamagedDirectories(t, config))
 	}
 
@@ -136,4 +138,9 @@ func TestRecoverReportsNoSuccessWithoutTheFormatMarkerOfTheEngine(t *testing.T) 
 	require.NoError(t, survivor.Close())
 	_, err = Start(survivor.config)
 	require.ErrorIs(t, err, engine.ErrCorrupt)
+}
+
+func TestAdviceAfterADiskFailureKeepsAnOnlyCopy(t *testing.T) {
+	server := &Server{directory: &dataDirectory{path: t.TempDir()}}
+	require.ErrorContains(t, server.explainDiskError(syscall.EIO), "if every shard serves without this node, start it on an empty directory")
 }
