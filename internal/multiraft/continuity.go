@@ -81,31 +81,54 @@ func (r *replica) discardEntriesAfter(lastIndex uint64) {
 	r.startRaft() // Its acknowledgements wait for lastWrite.
 }
 
+// shortSilenceHeartbeatCount is the length of a short silence, in heartbeat intervals. One late or lost heartbeat causes none.
+const shortSilenceHeartbeatCount = 3
+
 // leaderSilence is what a follower knows of the gaps between the messages of the leader of term.
 type leaderSilence struct {
-	term         uint64
-	elapsedTicks int
-	// isUnconfirmed means that the leader was silent for continuity.MaxGap, and may not have heard from the follower since.
+	term          uint64
+	elapsedTicks  int
+	lastMessageAt time.Duration // On the clock of worker.observed, which includes the follower's own pauses.
+	// A silence of continuity.MaxGap has its own filter, so that a drop after a short one exempts no entry from it.
+	short, long appendFilter
+}
+
+// appendFilter selects the first append after a silence that would extend the log.
+type appendFilter struct {
+	// isUnconfirmed means that the leader was silent, and may not have heard from the follower since.
 	isUnconfirmed bool
 	droppedIndex  uint64 // The first new entry of the last append that was dropped for that reason.
 }
 
 // dropsAfterSilence must be called for each message of a leader. It is true for the first append after a silence that would
-// extend the log. The leader repeats it after a response, which shows the leader whether it has lost time. No entry
-// is dropped twice, because the silence may be the transfer of that entry.
+// extend the log. The leader repeats it after a response, which shows the leader whether it has lost time. Raft tolerates
+// the loss of any message, so a needless drop only delays the entry.
 func (r *replica) dropsAfterSilence(message *wire.RaftMessage) bool {
-	silence, lastIndex := &r.leaderSilence, r.store.lastIndex()
+	silence, now, interval := &r.leaderSilence, r.worker.observed.Time, r.worker.config.Timing.HeartbeatInterval
 	if message.Term != silence.term {
-		*silence = leaderSilence{term: message.Term}
+		*silence = leaderSilence{term: message.Term, lastMessageAt: now}
 	}
-	if time.Duration(silence.elapsedTicks)*r.worker.config.Timing.HeartbeatInterval >= continuity.MaxGap {
-		silence.isUnconfirmed = true
+	if now-silence.lastMessageAt >= shortSilenceHeartbeatCount*interval {
+		silence.short.isUnconfirmed = true
 	}
-	silence.elapsedTicks = 0
-	if !silence.isUnconfirmed || message.Index > lastIndex || message.Index+uint64(len(message.Entries)) <= lastIndex {
+	if time.Duration(silence.elapsedTicks)*interval >= continuity.MaxGap {
+		silence.long.isUnconfirmed = true
+	}
+	silence.elapsedTicks, silence.lastMessageAt = 0, now
+	lastIndex := r.store.lastIndex()
+	if message.Index > lastIndex || message.Index+uint64(len(message.Entries)) <= lastIndex {
 		return false
 	}
-	isDropped := silence.droppedIndex != lastIndex+1
-	silence.isUnconfirmed, silence.droppedIndex = false, lastIndex+1
+	isDroppedAfterShort, isDroppedAfterLong := silence.short.dropsAppend(lastIndex+1), silence.long.dropsAppend(lastIndex+1)
+	return isDroppedAfterShort || isDroppedAfterLong
+}
+
+// dropsAppend takes an append whose first new entry has index. It drops no entry twice, because the silence may be the transfer of that entry.
+func (f *appendFilter) dropsAppend(index uint64) bool {
+	if !f.isUnconfirmed {
+		return false
+	}
+	isDropped := f.droppedIndex != index
+	f.isUnconfirmed, f.droppedIndex = false, index
 	return isDropped
 }
