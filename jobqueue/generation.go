@@ -36,6 +36,9 @@ type generationState struct {
 
 	mutex        sync.RWMutex
 	storedCounts map[string]storedCount // By tenant.
+	// probedCounts holds, by tenant, the counts that existing counters imply. Only selectCounterPartition uses them. A recovery can keep
+	// a counter and lose the stored count: GetCounts is then wrong until Repair, which raises that count above every counter.
+	probedCounts map[string]storedCount
 }
 
 // storedCount is a lower bound of a tenant's partition count in all snapshots from sinceTS on.
@@ -48,7 +51,7 @@ type storedCount struct {
 func (q *Queue) getGeneration(id generationID) *generationState {
 	stored, exists := q.generations.Load(id)
 	if !exists {
-		stored = &generationState{firstUsedAt: time.Now(), storedCounts: map[string]storedCount{}}
+		stored = &generationState{firstUsedAt: time.Now(), storedCounts: map[string]storedCount{}, probedCounts: map[string]storedCount{}}
 		if id != (generationID{}) {
 			stored, _ = q.generations.LoadOrStore(id, stored)
 		}
@@ -67,6 +70,20 @@ func (s *generationState) recordStoredCount(tenant string, count int, sinceTS ui
 	defer s.mutex.Unlock()
 	if count > s.storedCounts[tenant].count {
 		s.storedCounts[tenant] = storedCount{count, sinceTS}
+	}
+}
+
+func (s *generationState) getProbedCount(tenant string) storedCount {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.probedCounts[tenant]
+}
+
+func (s *generationState) recordProbedCount(tenant string, count int, sinceTS uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if count > s.probedCounts[tenant].count {
+		s.probedCounts[tenant] = storedCount{count, sinceTS}
 	}
 }
 

@@ -200,7 +200,11 @@ func (q *Queue) moveEntryWithSequence(ctx context.Context, txn Txn, from layout.
 	buffers := acquireBuffers()
 	defer buffers.release()
 	addToCounter := func(entry layout.Entry, delta int64) error {
-		return txn.Add(q.keys.AppendCounter(buffers.key, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition}), delta)
+		counter := layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition}
+		if from.State != 0 { // A new job adds to the counter of its own partition, which probeTenant reads.
+			counter.Partition = q.selectCounterPartition(txn, entry.Tenant, partition)
+		}
+		return txn.Add(q.keys.AppendCounter(buffers.key, counter), delta)
 	}
 	if from.State != 0 && err == nil {
 		err = cmp.Or(txn.Delete(from.Key), addToCounter(from.Entry, -1))

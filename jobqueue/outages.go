@@ -183,14 +183,15 @@ func (q *Queue) iterateRecordKeys(entries ...layout.StoredEntry) iter.Seq[[]byte
 
 // iterateNeededKeys yields a key of each further shard that taking entries from their index writes. See also passExpiringJobs.
 func (q *Queue) iterateNeededKeys(txn Txn, entries ...layout.StoredEntry) iter.Seq[[]byte] {
-	partitions := make([]int, len(entries)) // The sequence may run under the mutex of txn.
+	partitions, counterPartitions := make([]int, len(entries)), make([]int, len(entries)) // The sequence may run under the mutex of txn.
 	for index, entry := range entries {
 		partitions[index] = q.selectKnownPartition(txn, Entry(entry.Entry))
+		counterPartitions[index] = q.selectCounterPartition(txn, entry.Tenant, partitions[index])
 	}
 	return func(yield func([]byte) bool) {
 		for index, entry := range entries {
 			partition := partitions[index]
-			keys := [][]byte{q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendCounter(nil, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition})}
+			keys := [][]byte{q.keys.AppendJob(nil, entry.JobID[:]), q.keys.AppendCounter(nil, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: counterPartitions[index]})}
 			if nextState, hasLease := map[State]State{Ready: Running, Running: Ready}[entry.State]; hasLease {
 				next := layout.Entry{State: nextState, JobID: entry.JobID, Tenant: entry.Tenant}
 				keys = append(keys, q.keys.AppendLease(nil, entry.JobID[:]), q.appendEntryKey(nil, next, partition, next.Time))

@@ -162,21 +162,25 @@ func (q *Queue) probeTenant(ctx context.Context, client *primakv.Client, tenant 
 	}
 	ctx, cancel := context.WithTimeout(ctx, coordinator.RequestTimeout)
 	defer cancel()
-	read := func(key []byte, getCount func(value []byte) int) {
+	read := func(key []byte, isLegacy bool, getCount func(value []byte) int) {
 		_ = client.View(ctx, func(txn *primakv.Txn) error {
+			generation := q.takeSnapshot(txn)
 			value, err := txn.Get(ctx, key)
 			if err == nil {
+				if !isLegacy { // A legacy counter implies no stored count.
+					generation.recordProbedCount(tenant, getCount(value), txn.ID().StartTS)
+				}
 				cluster.catalog.RaiseCount(tenant, getCount(value))
 			}
 			return err
 		})
 	}
-	go read(q.keys.PartitionCount(tenant), layout.DecodePartitionCount)
+	go read(q.keys.PartitionCount(tenant), false, layout.DecodePartitionCount)
 	knownCount := cluster.catalog.GetCount(tenant)
 	for partition := knownCount; partition < min(knownCount+probeDistance, MaxPartitionCount); partition++ {
 		for _, isLegacy := range []bool{false, true} {
 			counter := layout.Counter{State: Ready, Tenant: tenant, Partition: partition, IsLegacy: isLegacy}
-			go read(q.keys.AppendCounter(nil, counter), func([]byte) int { return partition + 1 })
+			go read(q.keys.AppendCounter(nil, counter), isLegacy, func([]byte) int { return partition + 1 })
 		}
 	}
 	<-ctx.Done() // This also limits the rate of the probes.
@@ -189,6 +193,11 @@ func (q *Queue) getStoredCount(txn Txn, tenant string) int {
 	if q.PartitionCount(tenant) == 1 {
 		return 1
 	}
+	return q.getCachedStoredCount(txn, tenant)
+}
+
+// getCachedStoredCount is getStoredCount whatever the configured count of tenant is.
+func (q *Queue) getCachedStoredCount(txn Txn, tenant string) int {
 	stored := q.getGeneration(pinGeneration(txn)).getStoredCount(tenant)
 	if target := getClientTxn(txn); target != nil {
 		target.CommitAfter(stored.sinceTS)
@@ -204,8 +213,29 @@ func (q *Queue) selectKnownPartition(txn Txn, entry Entry) int {
 	return layout.SelectPartition(entry.JobID, q.PartitionCount(entry.Tenant)) % q.getStoredCount(txn, entry.Tenant)
 }
 
-// preparePartition returns the partition for the counters and the ready entry of a job whose entry moves as in moveEntry.
-// A new job always gets its configured one, which determines its order. No other move depends on the stored count.
+// selectCounterPartition returns preferred, or another partition of tenant if the client knows that the counters of preferred
+// are unavailable. That is safe because only the sum of the counters is meaningful, and GetCounts reads all below the stored count.
+func (q *Queue) selectCounterPartition(txn Txn, tenant string, preferred int) int {
+	client := (*internalclient.Client)(getClient(txn))
+	isUnavailable := func(partition int) bool {
+		return client.IsUnavailable(q.keys.AppendCounter(nil, layout.Counter{State: Ready, Tenant: tenant, Partition: partition}))
+	}
+	if client == nil || !client.MayHaveOutage() || !isUnavailable(preferred) {
+		return preferred
+	}
+	probed := q.getGeneration(pinGeneration(txn)).getProbedCount(tenant)
+	getClientTxn(txn).CommitAfter(probed.sinceTS)
+	count := max(q.getCachedStoredCount(txn, tenant), probed.count)
+	for offset := range count {
+		if partition := (preferred + 1 + offset) % count; !isUnavailable(partition) {
+			return partition
+		}
+	}
+	return preferred
+}
+
+// preparePartition returns the partition for the ready entry, and the preferred one for the counters, of a job whose entry moves
+// as in moveEntry. A new job always gets its configured one, which determines its order. No other move depends on the stored count.
 func (q *Queue) preparePartition(ctx context.Context, txn Txn, from, to Entry) (int, error) {
 	entry, client := cmp.Or(to, from), getClient(txn)
 	tenant := entry.Tenant
