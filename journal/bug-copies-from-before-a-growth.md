@@ -11,7 +11,7 @@ Found by an independent tester (a model) of the [reported commits](reported-comm
 
 - After a start, all untrusted replicas hold their pre-votes for one election timeout, or until a metadata leader answers.
 - A probe carries the last durable commit of the sender's metadata replica. If the sender is no voter in the recipient's configuration, that is a reported commit of the metadata group, so only a log that has it gets a pre-vote.
-- After a probe from a node that the map lacks, the shards wait for the metadata leader, as in any larger cluster.
+- After a probe from a node that the map lacks, or from a metadata replica that is no voter in the recipient's configuration, the shards wait for the metadata leader, as in any larger cluster.
 
 The change only delays pre-votes, or refuses them to a log that lacks a committed entry. It uses existing fields of `RaftMessage`, which the previous release ignores in a probe.
 
@@ -23,6 +23,9 @@ The change only delays pre-votes, or refuses them to a log that lacks a committe
 | A hold only with a map of three nodes, or only without a restart marker | A second start on the copies can have the new map and a marker. |
 
 **Tests.** `TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites` failed before in its four cases. The tester's script on five processes passed 3 of 3 runs, and failed without the fix.
+
+The first version made the shards wait only after a probe from a node that the map lacked. An independent tester (a model) of that fix took the copies while the map listed a fourth node without replicas,
+and lost part of a transaction in 6 of 6 runs. `TestTwoCopiesFromBeforeAReplacementDoNotResumeWithoutTheirWrites` failed before the second condition was added.
 
 **Cost.** Without a metadata leader, an election that needs a restarted replica ends no earlier than 0.7 s after its start. These are the seconds until a transaction on 16 shards committed, on three processes of a shared machine, as the median and range of 7 runs:
 

@@ -43,5 +43,8 @@ func (w *worker) recordProbeSender(probe *wire.RaftMessage) {
 	isOnSender := func(id uint64) bool { return keyspace.GetNodeID(id) == senderID }
 	if r := w.replicasByGroup[keyspace.MetadataGroup]; r != nil && !r.store.isEmpty() && !slices.ContainsFunc(r.applied.Voters, isOnSender) {
 		w.raiseReportedCommit(keyspace.MetadataGroup, recovery.Position{Term: probe.CommitTerm, Index: probe.Commit})
+		if probe.CommitTerm != 0 { // The sender has a replica, which the map may omit although it lists the node.
+			w.host.hasUnknownPeer.Store(true)
+		}
 	}
 }

@@ -54,7 +54,7 @@ type Host struct {
 
 	repairedWorkerCount   atomic.Int32 // The workers that have reset worker.hasLostRecords.
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
-	hasUnknownPeer        atomic.Bool  // A node that was not in the map has sent a health probe since the start.
+	hasUnknownPeer        atomic.Bool  // Since the start, a health probe has shown an unknown node or metadata replica.
 
 	outgoingSnapshots outgoingSnapshotSlots
 	incomingSnapshots incomingSnapshotSlots

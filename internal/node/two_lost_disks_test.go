@@ -9,6 +9,7 @@ import (
 
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/wire"
 	"github.com/primakv/primakv/test/knownbug"
 )
 
@@ -115,4 +116,41 @@ func TestTwoCopiesFromBeforeAGrowthDoNotResumeWhileTheAddedNodesAreDown(t *testi
 		violation = fmt.Errorf("shard 1 has resumed with the value %q, expected no leader", c.readValue())
 	}
 	knownbug.Expect(t, violation)
+}
+
+// The map of the copies lists node 4, but gives it no replica yet.
+func TestTwoCopiesFromBeforeAReplacementDoNotResumeWithoutTheirWrites(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 5 * time.Second} {
+		t.Run(fmt.Sprint("downtime=", downtime), func(t *testing.T) {
+			const shardCount = 16
+			c := startCluster(t, 3, shardCount, Config{})
+			c.stopNode(1)
+			c.scheduler.Advance(10 * time.Second)
+			c.startEmptyNode(4, 2, 3)
+			c.waitUntilMember(4, "test")
+			c.scheduler.Advance(5 * time.Second)
+			copies := map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
+			c.removeNode(1)
+			c.waitUntilReady()
+			for shard := keyspace.GroupID(1); shard <= shardCount; shard++ {
+				request := c.newPrewriteRequest(shard, c.getTimestamp(), "new", shard)
+				request.GetPrewrite().Primary = c.findKey(shard)
+				require.Nil(t, c.callLeader(request).Error)
+			}
+			c.scheduler.Advance(reportDelay)
+			c.stopNode(2)
+			c.stopNode(3)
+			c.scheduler.Advance(downtime)
+			for number := 2; number <= 3; number++ {
+				require.NoError(t, c.startNode(number, copies[number]))
+			}
+			c.waitUntilReady()
+			for shard := keyspace.GroupID(1); shard <= shardCount; shard++ {
+				body := &wire.Request_Read{Read: &wire.ReadRequest{Ts: c.getTimestamp(), Keys: [][]byte{c.findKey(shard)}}}
+				response := c.callLeader(&wire.Request{Group: shard, Body: body})
+				require.Nil(t, response.Error)
+				require.Equal(t, "new", string(response.GetRead().Values[0].Value), "shard %d", shard)
+			}
+		})
+	}
 }
