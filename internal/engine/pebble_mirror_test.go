@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -50,5 +51,24 @@ func TestPowerLossAfterRewritesOfBothCopiesKeepsMirroredKeys(t *testing.T) {
 
 	engine = openEngine(t, config)
 	requireIntactSpaces(t, engine, 0, 1, 2)
+	require.NoError(t, engine.Close())
+}
+
+func TestRewrittenCopyOutlastsDamageToTheOtherAndACrash(t *testing.T) {
+	config := PebbleConfig{Directory: "engine", fileSystem: vfs.NewCrashableMem()}
+	engine, rewritten := openEngine(t, config), getMirroredRegion(NodeSpace)
+	setKey(engine.Space(NodeSpace), fixtureKeys[0])
+	engine.Flush()
+	engine.stopBackground() // The scrub would rewrite the damaged copy.
+	engine.background.Wait()
+	require.NoError(t, engine.rewriteRegion(rewritten))
+	damageRegions(t, engine, rewritten.getOtherCopy())
+	require.NoError(t, engine.VerifyManifest())
+	config.fileSystem = config.fileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	require.NoError(t, engine.Close())
+
+	engine = openEngine(t, config)
+	_, found := engine.Space(NodeSpace).Get([]byte(fixtureKeys[0]), nil)
+	require.True(t, found)
 	require.NoError(t, engine.Close())
 }
