@@ -5,7 +5,6 @@ import (
 
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/keyspace"
-	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/recovery"
 	"github.com/primakv/primakv/internal/wire"
 )
@@ -36,10 +35,10 @@ func (l *leader) recordShardCommits(report *wire.NodeReport) {
 	}
 }
 
-// proposeShardCommits passes the commits to later leaders, unless the log would only be on the disks of each shard.
+// proposeShardCommits passes the commits to later leaders, unless the cluster has one node. With three, a current node
+// may have lost its vote in the old configuration of two copies, so that only these commits stop their election.
 func (l *leader) proposeShardCommits() {
-	nodeCount := len(l.latestMap.Nodes)
-	if l.commits.hasRisen && nodeCount > placement.GetReplicaCount(1, nodeCount) && clusterversion.GetActive(l.latestMap) >= clusterversion.Version5 {
+	if l.commits.hasRisen && len(l.latestMap.Nodes) > 1 && clusterversion.GetActive(l.latestMap) >= clusterversion.Version5 {
 		l.commits.hasRisen = false
 		l.editProposal().Commits = &wire.ShardCommits{Shards: l.commits.listSelected(func(keyspace.GroupID, recovery.Position) bool { return true })}
 	}
