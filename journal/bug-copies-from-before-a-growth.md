@@ -11,7 +11,8 @@ Found by an independent tester (a model) of the [reported commits](reported-comm
 
 - After a start, all untrusted replicas hold their pre-votes for one election timeout, or until a metadata leader answers.
 - A probe carries the last durable commit of the sender's metadata replica. If the sender is no voter in the recipient's configuration, that is a reported commit of the metadata group, so only a log that has it gets a pre-vote.
-- After a probe from a node that the map lacks, or from a metadata replica that is no voter in the recipient's configuration, the shards wait for the metadata leader, as in any larger cluster.
+- After a probe with a commit that the recipient's metadata log lacked at its start, the shards wait for the metadata leader, as in any larger cluster.
+  They also wait after a probe from a node that the map lacks, or from a metadata replica that is no voter in the recipient's configuration.
 
 The change only delays pre-votes, or refuses them to a log that lacks a committed entry. It uses existing fields of `RaftMessage`, which the previous release ignores in a probe.
 
@@ -25,7 +26,15 @@ The change only delays pre-votes, or refuses them to a log that lacks a committe
 **Tests.** `TestTwoCopiesFromBeforeAGrowthDoNotResumeWithoutTheirWrites` failed before in its four cases. The tester's script on five processes passed 3 of 3 runs, and failed without the fix.
 
 The first version made the shards wait only after a probe from a node that the map lacked. An independent tester (a model) of that fix took the copies while the map listed a fourth node without replicas,
-and lost part of a transaction in 6 of 6 runs. `TestTwoCopiesFromBeforeAReplacementDoNotResumeWithoutTheirWrites` failed before the second condition was added.
+and lost part of a transaction in 6 of 6 runs. `TestTwoCopiesFromBeforeAReplacementDoNotResumeWithoutTheirWrites` failed before the condition on voters was added.
+
+A third tester (a model) took the copies during the last moves of a replacement. The map had three nodes with replicas, and the new one voted in the metadata group, but was a learner in the shards. Part of a transaction was lost in 4 of 6 runs.
+All three variants had one cause: the old disk's own map and configurations decided that no other disk could know more. The comparison of the commit with the metadata log depends on neither.
+`TestTwoCopiesFromTheLastMovesDoNotResumeWithoutTheirWrites` failed before it. With it, the tester's script passed 6 of 6 runs, and simulator seeds 207,000,000 to 207,002,999 passed.
+The two earlier conditions stay, because the sender of a probe may lag or have no metadata replica.
+
+The tester suggested a wait whenever a desired node is no voter of the shard. That was not tried: it would apply to each restart beside a dead, demoted node, for which 3 s are promised.
+The comparison does not apply there, since each of two voters has every committed entry.
 
 **Cost.** Without a metadata leader, an election that needs a restarted replica ends no earlier than 0.7 s after its start. These are the seconds until a transaction on 16 shards committed, on three processes of a shared machine, as the median and range of 7 runs:
 
@@ -37,6 +46,15 @@ and lost part of a transaction in 6 of 6 runs. `TestTwoCopiesFromBeforeAReplacem
 | restart of one node after SIGTERM | 0.02 (0.02 to 0.20) | 0.02 (0.02 to 0.13) |
 
 In the last case, the cluster was ready after 0.61 s before the change, and after 0.57 s with it.
+
+The comparison with the metadata log was measured separately, in the same way:
+
+| event | before | after |
+| --- | --- | --- |
+| restart of all nodes after a kill, of which one had missed 1.5 s | 0.82 (0.76 to 1.09) | 0.93 (0.79 to 1.96) |
+| restart of one node beside a dead, demoted one | 0.79 (0.15 to 1.07) | 0.78 (0.18 to 1.06) |
+
+The cause of the additional second in 2 of the 7 runs was not examined. Without a metadata leader, a node that has missed a metadata commit now holds its shards' pre-votes for 10 s in a cluster of three too.
 
 **Still open.** The copies resume if no probe with a later commit arrives during the hold:
 

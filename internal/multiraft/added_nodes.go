@@ -30,21 +30,24 @@ func (w *worker) addMetadataCommit(probe *wire.RaftMessage) {
 	}
 }
 
-// recordProbeSender takes the evidence of a health probe that the node's map, or the configuration of its metadata replica, is outdated.
-// It ignores the commit of a voter, which the election compares with the candidate's log.
+// recordProbeSender takes the evidence of a health probe that the node's disk is outdated. The metadata group ignores the commit
+// of a voter, which its election compares with the candidate's log. The shards do not, since they may have other voters.
 func (w *worker) recordProbeSender(probe *wire.RaftMessage) {
 	if probe.Generation != w.topology.generation {
 		return
 	}
 	senderID := keyspace.GetNodeID(probe.From)
-	if _, isKnown := w.topology.addresses[senderID]; !isKnown {
-		w.host.hasUnknownPeer.Store(true)
+	commit := recovery.Position{Term: probe.CommitTerm, Index: probe.Commit}
+	// Moves and reported commits are entries of the metadata log, so a later commit reveals a copy from any stage of a move.
+	// The current log would not do: it may have caught up before the metadata leader answers.
+	if _, isKnown := w.topology.addresses[senderID]; !isKnown || w.initialMetadataLogEnd.IsBefore(commit) {
+		w.host.mayBeOutdated.Store(true)
 	}
 	isOnSender := func(id uint64) bool { return keyspace.GetNodeID(id) == senderID }
 	if r := w.replicasByGroup[keyspace.MetadataGroup]; r != nil && !r.store.isEmpty() && !slices.ContainsFunc(r.applied.Voters, isOnSender) {
-		w.raiseReportedCommit(keyspace.MetadataGroup, recovery.Position{Term: probe.CommitTerm, Index: probe.Commit})
+		w.raiseReportedCommit(keyspace.MetadataGroup, commit)
 		if probe.CommitTerm != 0 { // The sender has a replica, which the map may omit although it lists the node.
-			w.host.hasUnknownPeer.Store(true)
+			w.host.mayBeOutdated.Store(true)
 		}
 	}
 }

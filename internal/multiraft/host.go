@@ -54,7 +54,7 @@ type Host struct {
 
 	repairedWorkerCount   atomic.Int32 // The workers that have reset worker.hasLostRecords.
 	disconnectedLockBytes atomic.Int64 // The sum of worker.disconnectedLockBytes.
-	hasUnknownPeer        atomic.Bool  // Since the start, a health probe has shown an unknown node or metadata replica.
+	mayBeOutdated         atomic.Bool  // A health probe has shown a node, a metadata replica or a commit that the disk lacked at the start.
 
 	outgoingSnapshots outgoingSnapshotSlots
 	incomingSnapshots incomingSnapshotSlots

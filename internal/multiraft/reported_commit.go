@@ -66,9 +66,10 @@ func (w *worker) retryHeldPreVotes() {
 }
 
 // awaitsReportedCommit is false if all nodes with replicas have one of this shard, since no other disk can then know of its commits.
+// That conclusion rests on the node's own disk, so a probe that shows newer state voids it.
 func (r *replica) awaitsReportedCommit() bool {
 	return r.worker.isAwaitingReportedCommits && r.group != keyspace.MetadataGroup && !r.recovery.IsTrusted() &&
-		(len(r.worker.topology.replicaCounts) > len(r.getDesiredNodes()) || r.worker.host.hasUnknownPeer.Load())
+		(len(r.worker.topology.replicaCounts) > len(r.getDesiredNodes()) || r.worker.host.mayBeOutdated.Load())
 }
 
 // awaitsProbes is false once a metadata leader has answered the node. See added_nodes.go.

@@ -38,6 +38,7 @@ type worker struct {
 	reportedCommitsDeadline   time.Duration
 	isAwaitingProbes          bool // See added_nodes.go.
 	probesDeadline            time.Duration
+	initialMetadataLogEnd     recovery.Position // Zero unless this worker has started a stored metadata replica.
 
 	nextTickAt      time.Duration
 	bulkCostExcess  loadcontrol.Cost // The cost of recent large prewrites, less that of the others.
@@ -79,6 +80,9 @@ func (w *worker) start(stores []*store) {
 	w.awaitReportedCommits()
 	for _, s := range stores {
 		if w.owns(s.group) {
+			if s.group == keyspace.MetadataGroup {
+				w.initialMetadataLogEnd = s.getLast()
+			}
 			w.startReplica(s).campaignAtStartup()
 		}
 	}

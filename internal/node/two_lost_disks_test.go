@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,39 +119,88 @@ func TestTwoCopiesFromBeforeAGrowthDoNotResumeWhileTheAddedNodesAreDown(t *testi
 	knownbug.Expect(t, violation)
 }
 
+// startClusterWithSpareNode returns a cluster in which node 1 is down, and node 4 has joined but has no replica.
+func startClusterWithSpareNode(t *testing.T, shardCount int) *cluster {
+	c := startCluster(t, 3, shardCount, Config{})
+	c.stopNode(1)
+	c.scheduler.Advance(10 * time.Second)
+	c.startEmptyNode(4, 2, 3)
+	c.waitUntilMember(4, "test")
+	c.scheduler.Advance(5 * time.Second)
+	return c
+}
+
+// writeAfterReplacement removes node 1, writes the value "new" to each shard, and stops nodes 2 and 3.
+func (c *cluster) writeAfterReplacement(shardCount keyspace.GroupID) {
+	c.removeNode(1)
+	c.waitUntilReady()
+	for shard := keyspace.GroupID(1); shard <= shardCount; shard++ {
+		request := c.newPrewriteRequest(shard, c.getTimestamp(), "new", shard)
+		request.GetPrewrite().Primary = c.findKey(shard)
+		require.Nil(c.t, c.callLeader(request).Error)
+	}
+	c.scheduler.Advance(reportDelay)
+	c.stopNode(2)
+	c.stopNode(3)
+}
+
+func (c *cluster) requireNewValues(shardCount keyspace.GroupID) {
+	c.waitUntilReady()
+	for shard := keyspace.GroupID(1); shard <= shardCount; shard++ {
+		body := &wire.Request_Read{Read: &wire.ReadRequest{Ts: c.getTimestamp(), Keys: [][]byte{c.findKey(shard)}}}
+		response := c.callLeader(&wire.Request{Group: shard, Body: body})
+		require.Nil(c.t, response.Error)
+		require.Equal(c.t, "new", string(response.GetRead().Values[0].Value), "shard %d", shard)
+	}
+}
+
 // The map of the copies lists node 4, but gives it no replica yet.
 func TestTwoCopiesFromBeforeAReplacementDoNotResumeWithoutTheirWrites(t *testing.T) {
 	for _, downtime := range []time.Duration{0, 5 * time.Second} {
 		t.Run(fmt.Sprint("downtime=", downtime), func(t *testing.T) {
 			const shardCount = 16
-			c := startCluster(t, 3, shardCount, Config{})
-			c.stopNode(1)
-			c.scheduler.Advance(10 * time.Second)
-			c.startEmptyNode(4, 2, 3)
-			c.waitUntilMember(4, "test")
-			c.scheduler.Advance(5 * time.Second)
+			c := startClusterWithSpareNode(t, shardCount)
 			copies := map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
-			c.removeNode(1)
-			c.waitUntilReady()
-			for shard := keyspace.GroupID(1); shard <= shardCount; shard++ {
-				request := c.newPrewriteRequest(shard, c.getTimestamp(), "new", shard)
-				request.GetPrewrite().Primary = c.findKey(shard)
-				require.Nil(t, c.callLeader(request).Error)
-			}
-			c.scheduler.Advance(reportDelay)
-			c.stopNode(2)
-			c.stopNode(3)
+			c.writeAfterReplacement(shardCount)
 			c.scheduler.Advance(downtime)
 			for number := 2; number <= 3; number++ {
 				require.NoError(t, c.startNode(number, copies[number]))
 			}
-			c.waitUntilReady()
-			for shard := keyspace.GroupID(1); shard <= shardCount; shard++ {
-				body := &wire.Request_Read{Read: &wire.ReadRequest{Ts: c.getTimestamp(), Keys: [][]byte{c.findKey(shard)}}}
-				response := c.callLeader(&wire.Request{Group: shard, Body: body})
-				require.Nil(t, response.Error)
-				require.Equal(t, "new", string(response.GetRead().Values[0].Value), "shard %d", shard)
+			c.requireNewValues(shardCount)
+		})
+	}
+}
+
+// The map of the copies has all groups on nodes 2 to 4. Node 4 votes in the metadata group, but not yet in the shards.
+func TestTwoCopiesFromTheLastMovesDoNotResumeWithoutTheirWrites(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 5 * time.Second} {
+		t.Run(fmt.Sprint("downtime=", downtime), func(t *testing.T) {
+			const shardCount = 2
+			c := startClusterWithSpareNode(t, shardCount)
+			c.dropsRaftMessage = func(message *wire.RaftMessage) bool {
+				return message.Group != keyspace.MetadataGroup && keyspace.GetNodeID(message.To) == 4
 			}
+			c.drainNode(1)
+			c.scheduler.Advance(10 * time.Second)
+			for _, group := range c.getNode(2).ClusterMap().Groups {
+				require.ElementsMatch(t, []uint32{2, 3, 4}, group.NodeIds)
+			}
+			for _, replica := range c.getNode(2).status.Load().Report.Replicas {
+				require.Equal(t, replica.Status.Group == keyspace.MetadataGroup, slices.Contains(replica.Status.VoterNodeIds, 4))
+			}
+			copies := map[int]*process{2: c.copyDisk(2), 3: c.copyDisk(3)}
+			c.dropsRaftMessage = nil
+			c.writeAfterReplacement(shardCount)
+			c.scheduler.Advance(downtime)
+
+			// The metadata leader answers only after the hold for probes has ended.
+			c.dropsRequest = func(request *wire.Request) bool { return request.GetAdmin().GetReport() != nil }
+			for number := 2; number <= 3; number++ {
+				require.NoError(t, c.startNode(number, copies[number]))
+			}
+			c.scheduler.Advance(3 * time.Second)
+			c.dropsRequest = nil
+			c.requireNewValues(shardCount)
 		})
 	}
 }
