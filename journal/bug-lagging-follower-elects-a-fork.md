@@ -11,10 +11,11 @@ If L has only served a read, G has the longest log, and its entry commits below 
 **Narrowed.** It now also does so after three heartbeat intervals, 300 ms. The leader repeats the append after G's response, which shows it the lost time. That silence is measured on the boot clock, so it includes a pause of G.
 No entry is dropped twice for one kind of silence. The two kinds keep that state separately: otherwise a drop after a short silence would exempt a repetition that the old rule dropped.
 
-**Cost.** After a stall of 300 ms of a leader, a follower or their link, the first append is sent twice. That delays it by up to a heartbeat interval and two round trips.
+**Cost.** After a stall of 300 ms of a leader, a follower or their link, the first append is sent twice. That delays it by up to a heartbeat interval, two round trips and a second transfer of the appends in flight.
 
 **What remains.** G accepts the fork if it has received a message of L within the last 300 ms: after a faster restore, a cut that began just before the restore of an older snapshot, or behind a link that delays the original's messages.
 By reading, it also accepts a repetition that L sends without a response, which Raft does once after a broken connection.
+After a drop, only the rule of 2 s applies until [5 s have passed without a short silence](bug-drop-after-silence-on-a-slow-link.md).
 
 | not built, by reasoning | why |
 | --- | --- |

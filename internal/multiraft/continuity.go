@@ -84,6 +84,10 @@ func (r *replica) discardEntriesAfter(lastIndex uint64) {
 // shortSilenceHeartbeatCount is the length of a short silence, in heartbeat intervals. One late or lost heartbeat causes none.
 const shortSilenceHeartbeatCount = 3
 
+// shortFilterSuspension is the time without a silence that must follow a drop before a short silence causes another.
+// On a slow link the transfer of each append is a silence, and each drop makes the leader repeat all appends in flight.
+const shortFilterSuspension = 5 * time.Second
+
 // leaderSilence is what a follower knows of the gaps between the messages of the leader of term.
 type leaderSilence struct {
 	term          uint64
@@ -91,6 +95,9 @@ type leaderSilence struct {
 	lastMessageAt time.Duration // On the clock of worker.observed, which includes the follower's own pauses.
 	// A silence of continuity.MaxGap has its own filter, so that a drop after a short one exempts no entry from it.
 	short, long appendFilter
+	// shortSuspendedUntil is shortFilterSuspension after a drop by short, or after a silence that began during the suspension.
+	// It outlasts term, because a full link also causes elections.
+	shortSuspendedUntil time.Duration
 }
 
 // appendFilter selects the first append after a silence that would extend the log.
@@ -105,11 +112,15 @@ type appendFilter struct {
 // the loss of any message, so a needless drop only delays the entry.
 func (r *replica) dropsAfterSilence(message *wire.RaftMessage) bool {
 	silence, now, interval := &r.leaderSilence, r.worker.observed.Time, r.worker.config.Timing.HeartbeatInterval
+	isSuspended := silence.lastMessageAt < silence.shortSuspendedUntil
+	isAfterSilence := now-silence.lastMessageAt >= shortSilenceHeartbeatCount*interval
 	if message.Term != silence.term {
-		*silence = leaderSilence{term: message.Term, lastMessageAt: now}
-	}
-	if now-silence.lastMessageAt >= shortSilenceHeartbeatCount*interval {
+		*silence = leaderSilence{term: message.Term, shortSuspendedUntil: silence.shortSuspendedUntil}
+	} else if isAfterSilence && !isSuspended {
 		silence.short.isUnconfirmed = true
+	}
+	if isAfterSilence && isSuspended {
+		silence.shortSuspendedUntil = now + shortFilterSuspension
 	}
 	if time.Duration(silence.elapsedTicks)*interval >= continuity.MaxGap {
 		silence.long.isUnconfirmed = true
@@ -120,6 +131,9 @@ func (r *replica) dropsAfterSilence(message *wire.RaftMessage) bool {
 		return false
 	}
 	isDroppedAfterShort, isDroppedAfterLong := silence.short.dropsAppend(lastIndex+1), silence.long.dropsAppend(lastIndex+1)
+	if isDroppedAfterShort {
+		silence.shortSuspendedUntil = now + shortFilterSuspension
+	}
 	return isDroppedAfterShort || isDroppedAfterLong
 }
 

@@ -72,3 +72,31 @@ func TestShortSilenceExemptsNoEntryFromTheDropAfterALongOne(t *testing.T) {
 	follower.leaderSilence.elapsedTicks = 100
 	require.True(t, follower.dropsAfterSilence(message))
 }
+
+// On a slow link, the transfer of each append is a silence, and a drop makes the leader repeat all appends in flight.
+func TestRecurringShortSilencesCauseOneDrop(t *testing.T) {
+	c := startCluster(t, 1, Timing{}, 3, threeNodes)
+	follower := c.getReplica(2, 0)
+	dropsAppendAfter := func(silence time.Duration) bool {
+		follower.worker.observed.Time += silence
+		follower.leaderSilence.short.droppedIndex = 0 // Each append has another index than the last dropped one.
+		return follower.dropsAfterSilence(&wire.RaftMessage{Term: follower.store.term, Index: follower.store.lastIndex(), Entries: make([]*wire.RaftEntry, 1)})
+	}
+	receiveHeartbeats := func(count int) {
+		for range count {
+			follower.worker.observed.Time += 100 * time.Millisecond
+			require.False(t, follower.dropsAfterSilence(&wire.RaftMessage{Term: follower.store.term}))
+		}
+	}
+	require.True(t, dropsAppendAfter(500*time.Millisecond))
+	for heartbeatCount := range 50 {
+		receiveHeartbeats(heartbeatCount)
+		require.False(t, dropsAppendAfter(500*time.Millisecond), "heartbeatCount=%d", heartbeatCount)
+	}
+	follower.leaderSilence.term-- // The next message starts a term.
+	for range 2 {
+		require.False(t, dropsAppendAfter(3*time.Second), "the suspension must outlast an election")
+	}
+	receiveHeartbeats(50)
+	require.True(t, dropsAppendAfter(500*time.Millisecond), "5 s without a silence must end the suspension")
+}
