@@ -42,7 +42,7 @@ Without a metadata leader, such an election waits for 10 s, and [so does `recove
 
 The growth and the missing metadata leader were observed. The others follow by reasoning.
 
-- With three nodes, the metadata group is on the same disks.
+- With three nodes, the metadata group is on the same disks, so its commits help only [beside a current third node](bug-copies-from-a-demotion.md).
 - Copies from before the cluster had four nodes wait only if [an added node probes them](bug-copies-from-before-a-growth.md) within 0.7 s of their start.
 - A copy that lacks only the last 2 s may have every reported entry.
 - The metadata group may have no leader for 10 s after the start of the last voter, or may have lost the entry with the same disks. Before the finalization, a change of its leader loses the entries.
