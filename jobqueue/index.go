@@ -197,14 +197,14 @@ func (q *Queue) moveEntry(ctx context.Context, txn Txn, from layout.StoredEntry,
 // moveEntryWithSequence is moveEntry with the sequence that orders to among Ready entries of equal time.
 func (q *Queue) moveEntryWithSequence(ctx context.Context, txn Txn, from layout.StoredEntry, to Entry, payloadSize int, sequence time.Time) error {
 	partition, err := q.preparePartition(ctx, txn, Entry(from.Entry), to)
+	counterPartition := partition
+	if from.State != 0 && err == nil { // A new job keeps its partition, which determines its order.
+		partition, counterPartition = q.selectMovePartitions(txn, from.Tenant, partition)
+	}
 	buffers := acquireBuffers()
 	defer buffers.release()
 	addToCounter := func(entry layout.Entry, delta int64) error {
-		counter := layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: partition}
-		if from.State != 0 { // A new job adds to the counter of its own partition, which probeTenant reads.
-			counter.Partition = q.selectCounterPartition(txn, entry.Tenant, partition)
-		}
-		return txn.Add(q.keys.AppendCounter(buffers.key, counter), delta)
+		return txn.Add(q.keys.AppendCounter(buffers.key, layout.Counter{State: entry.State, Tenant: entry.Tenant, Partition: counterPartition}), delta)
 	}
 	if from.State != 0 && err == nil {
 		err = cmp.Or(txn.Delete(from.Key), addToCounter(from.Entry, -1))

@@ -185,8 +185,7 @@ func (q *Queue) iterateRecordKeys(entries ...layout.StoredEntry) iter.Seq[[]byte
 func (q *Queue) iterateNeededKeys(txn Txn, entries ...layout.StoredEntry) iter.Seq[[]byte] {
 	partitions, counterPartitions := make([]int, len(entries)), make([]int, len(entries)) // The sequence may run under the mutex of txn.
 	for index, entry := range entries {
-		partitions[index] = q.selectKnownPartition(txn, Entry(entry.Entry))
-		counterPartitions[index] = q.selectCounterPartition(txn, entry.Tenant, partitions[index])
+		partitions[index], counterPartitions[index] = q.selectMovePartitions(txn, entry.Tenant, q.selectKnownPartition(txn, Entry(entry.Entry)))
 	}
 	return func(yield func([]byte) bool) {
 		for index, entry := range entries {

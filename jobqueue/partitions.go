@@ -94,6 +94,12 @@ func (q *Queue) startLoad(client *primakv.Client) *task {
 	})
 }
 
+func (q *Queue) startLoadIfDue(client *primakv.Client, now time.Time) {
+	if q.getCluster(client).catalog.StartLoad(now) {
+		q.startLoad(client)
+	}
+}
+
 // takeSnapshot returns the generation of the reads of txn.
 func (q *Queue) takeSnapshot(txn Txn) *generationState {
 	txn.ID()
@@ -122,9 +128,7 @@ func (q *Queue) refreshCatalog(ctx context.Context, txn Txn, tenant string) (err
 // startRefresh starts a load if that is due, and a probe for tenant while no load succeeds.
 func (q *Queue) startRefresh(client *primakv.Client, tenant string) {
 	cluster, now := q.getCluster(client), time.Now()
-	if cluster.catalog.StartLoad(now) {
-		q.startLoad(client)
-	}
+	q.startLoadIfDue(client, now)
 	if !cluster.catalog.IsCurrent(now) {
 		cluster.tasks.start(taskKey{client, probeTask, tenant}, func(ctx context.Context) error { return q.probeTenant(ctx, client, tenant) })
 	}
@@ -148,7 +152,7 @@ func (q *Queue) waitForCatalog(ctx context.Context, txn Txn) (err error) {
 	return nil
 }
 
-// probeTenant raises the known count of tenant while an outage or a lock blocks the load: each partition that has
+// probeTenant raises the known count of tenant while an outage or a lock blocks the load: each partition above 0 that has
 // held a job has a ready counter. It reads those and the stored count in separate transactions, since any may be unavailable.
 func (q *Queue) probeTenant(ctx context.Context, client *primakv.Client, tenant string) error {
 	cluster := q.getCluster(client)
@@ -223,18 +227,32 @@ func (q *Queue) selectCounterPartition(txn Txn, tenant string, preferred int) in
 	if client == nil || !client.MayHaveOutage() || !isUnavailable(preferred) {
 		return preferred
 	}
-	probed := q.getGeneration(pinGeneration(txn)).getProbedCount(tenant)
-	getClientTxn(txn).CommitAfter(probed.sinceTS)
-	count := max(q.getCachedStoredCount(txn, tenant), probed.count)
+	count := q.getCachedStoredCount(txn, tenant)
+	if preferred == 0 { // Otherwise the result also gets the ready entry, which a probed count could strand.
+		probed := q.getGeneration(pinGeneration(txn)).getProbedCount(tenant)
+		getClientTxn(txn).CommitAfter(probed.sinceTS)
+		count = max(count, probed.count)
+	}
 	for offset := range count {
 		if partition := (preferred + 1 + offset) % count; !isUnavailable(partition) {
 			return partition
 		}
 	}
+	q.startLoadIfDue(getClient(txn), time.Now()) // A Queue that makes no claims may not have read the stored count yet.
 	return preferred
 }
 
-// preparePartition returns the partition for the ready entry, and the preferred one for the counters, of a job whose entry moves
+// selectMovePartitions returns the partitions for the ready entry and the counters of an existing job. The entry follows the
+// counters, because probeTenant finds a partition by its ready counter. Partition 0 needs no probe, so an entry for it stays there.
+func (q *Queue) selectMovePartitions(txn Txn, tenant string, preferred int) (readyPartition, counterPartition int) {
+	counterPartition = q.selectCounterPartition(txn, tenant, preferred)
+	if preferred == 0 {
+		return 0, counterPartition
+	}
+	return counterPartition, counterPartition
+}
+
+// preparePartition returns the preferred partition for the ready entry and the counters of a job whose entry moves
 // as in moveEntry. A new job always gets its configured one, which determines its order. No other move depends on the stored count.
 func (q *Queue) preparePartition(ctx context.Context, txn Txn, from, to Entry) (int, error) {
 	entry, client := cmp.Or(to, from), getClient(txn)
