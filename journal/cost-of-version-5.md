@@ -34,7 +34,7 @@ The same command at c5358b0c, which [syncs the extent](bug-truncated-log-of-a-co
 The median is 43% lower. Both builds varied more than before, and c4ec086 was slower too. On 3 or 4 busy CPUs, each of the two changes had seemed to cost at most 5%; their shares in this result were not measured.
 Both stay: the first prevents a silent loss, and the second keeps an outage of one shard from locking the keys of others.
 
-## After the last series
+## After the fourth series
 
 | build | txn/s | p99, ms | server CPU per txn, µs |
 | --- | --- | --- | --- |
@@ -42,3 +42,12 @@ Both stay: the first prevents a silent loss, and the second keeps an outage of o
 | 24599c72 | 14,206, 16,880, 16,450 | 30.7, 23.3, 23.8 | 654, 567, 580 |
 
 The median is 34% lower. No change since c5358b0c was meant to speed up a commit, so the difference from 43% is probably variation between machines and runs.
+
+## After the fifth series
+
+| build | txn/s | p99, ms | maximum, ms | server CPU per txn, µs |
+| --- | --- | --- | --- | --- |
+| c4ec086 | 28,678, 30,304, 31,208 | 16.8, 14.3, 13.7 | 37, 30, 28 | 343, 323, 314 |
+| 8e9cfd91 | 18,147, 17,613, 18,409 | 20.7, 21.6, 20.5 | 58, 532, 60 | 526, 547, 520 |
+
+The median is 40% lower. All six runs verified their data. The cause of the one maximum of 532 ms was not examined.
