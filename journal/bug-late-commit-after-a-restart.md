@@ -31,3 +31,8 @@ waits for three replicas in every group, and then restarts (`TestCommitFollowsAR
 
 **A later failure of the same check.** Of 10,000 seeds from 204000000, seed 204007673 failed, and none had a loss or a wrong answer. Its client's map had five nodes, of which four had been removed, and the check killed the fifth.
 The client had been idle since before it could learn of the new nodes, which is the [documented limit](../docs/client.md) of a client without a valid endpoint. The cluster served. The check was left unchanged.
+
+## A shard that is damaged on all nodes
+
+At 8e9cfd91, seed 209007703 was the only failure among 10,000. All three replicas of a shard were damaged, and one node died. The two others did not demote it, so the shard waited for that node after a restart.
+The checker reported no loss or wrong answer. No fix was attempted, and only that seed shows it.

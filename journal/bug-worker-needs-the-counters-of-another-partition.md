@@ -36,3 +36,5 @@ In the tester's checker, the Go workers claimed 0 jobs in an outage of 40 s befo
 
 **Cost.** None outside an outage. An entry that follows the counters needs the ready partition of those, and stays there after the outage.
 A failed attempt at the tests pinged the shard only once, right after the kill, when its leader could apparently still answer.
+
+**Unrun lead** of an independent tester (a model): because the ready entry follows the counters, a `Retry` can move from an available ready partition to an unavailable one. It had already needed the unavailable counters.

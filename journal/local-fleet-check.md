@@ -17,3 +17,6 @@ and in both, listings of locks later failed while the nodes were overloaded. A f
 
 At 24599c72, one run had all 32 CPUs of an idle machine. None of 300,105 transactions failed, the slowest return to ready took 3.0 s, and the coordinator's locks were gone after 2.8 s.
 The queue and the ledgers verified, and no operator was needed. The runs on saturated CPUs were not repeated, so their difference remains unexplained.
+
+At 57b55ea4, one run had 26 CPUs beside another test. 104 transactions failed and 300,116 committed. The errors that it printed were timeouts, and its slow period was the pause of half of the nodes with the restart of all.
+The data verified, no lock stayed, no operator was needed, and the slowest return to ready took 2.6 s. The p99 was 7.2 s instead of 4.3 s. Whether [the hold after a start](bug-copies-from-before-a-growth.md) or the fewer CPUs caused that was not established.
