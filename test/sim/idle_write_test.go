@@ -11,8 +11,8 @@ import (
 	"github.com/primakv/primakv/test/history"
 )
 
-// A follower drops the first append after a silence of its leader. The interval between quiescent heartbeats must not count as one.
-func TestFirstWriteToAQuiescentShardTakesNoHeartbeatInterval(t *testing.T) {
+// A follower drops the first append after a silence of its leader. An idle shard must cause none.
+func TestFirstWriteToAnIdleShardTakesNoHeartbeatInterval(t *testing.T) {
 	const roundTrip = time.Millisecond
 	s := newSimulation(1, nil)
 	s.settings = settings{
