@@ -1,0 +1,11 @@
+package node
+
+import "github.com/primakv/primakv/internal/multiraft"
+
+// GetLoopLoads returns one element for each of Config.Loops, or nil until the node is initialized.
+func (n *Node) GetLoopLoads() []multiraft.LoopLoad {
+	if host := n.host.Load(); host != nil {
+		return host.GetLoopLoads()
+	}
+	return nil
+}
