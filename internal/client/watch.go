@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/coordinator"
 )
 
@@ -45,6 +47,11 @@ func (c *Client) WaitWithTimeout(ctx context.Context, conditions []coordinator.W
 func (c *Client) runWait(ctx, expiry context.Context, conditions []coordinator.WatchCondition) (int, error) {
 	if err := c.checkActive(ctx); err != nil {
 		return 0, err
+	}
+	if slices.ContainsFunc(conditions, func(w coordinator.WatchCondition) bool { return w.RotationShard != 0 }) {
+		if err := c.RequireClusterVersion(ctx, clusterversion.Version6, "a wait for a rotation"); err != nil {
+			return 0, err
+		}
 	}
 	var result int
 	w := c.newWaiter()
