@@ -20,3 +20,16 @@ Larger clusters were not measured.
 
 **Tests.** `TestLocksOfManyKeysStayWithinTheLowerLimitOfAFollower` was an expected failure, with 500 MiB. Without the change to the second overdraft, `TestLowerLimitOfAPeerBoundsSmallLocksAndBothOverdrafts` failed with
 `"167772160" is not less than or equal to "79691776"`. `TestLeastLockMemoryLimitIncludesAPeerThatIsDownUntilItsRemoval` covers the probes.
+
+## The independent fix of 951f97ec
+
+**Fix.** Followers report their budget for locks in each message. A reservation has the lowest limit among its group's replicas, against the usage of the leader's node, so no budget
+changes while it has grants. A follower that is down keeps counting. The follower's peak fell from 409-709 MiB (5 runs) to about 186 MiB, but 5 of 20 runs had 228 to 238.
+In those, a leader had charged the locks that it follows to a share of its own, larger limit, where its waiters did not count them. Shares now follow the waiters' limit: 141-174 MiB in 24 runs.
+
+**Cost.** A shard holds only as many locks as its smallest node allows. Each message of a follower has 3 or 4 more bytes.
+
+**Not covered.** A leader that was elected while the small node was down does not know its limit. Leaders on many nodes still grant independently, and only the report of a shortage bounds their sum.
+
+**Tests.** `TestLocksOfManyKeysStayWithinTheLowerLimitOfAFollower` failed with `the process has used 500 MiB, expected at most 256 MiB`.
+`TestLowerLimitOfAFollowerBoundsTheGrants`, `TestChargedLocksCountTowardTheLowerLimitOfAWaiter`, `TestLeaderKnowsTheLowestLockLimitOfItsFollowers`.

@@ -41,3 +41,4 @@ or if only the responses to clients are lost (relays serve those). The final `st
 **Beside an unreachable node.** The first rule needed two reports, which a cluster of three cannot give while a node is down. The majority is now one of the peers
 that answer probes, even of one: no third node could then relay around the link. If that link loses the responses in both directions, both nodes are blocked and fail `/readyz`,
 and no leadership moves. `TestNodeWhoseResponsesAreLostDoesNotLeadBesideAnUnreachableNode` failed before.
+The line of 951f97ec closed that limit independently, with [a majority of the live peers](failure-detection.md).

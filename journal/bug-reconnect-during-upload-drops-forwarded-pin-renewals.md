@@ -18,3 +18,6 @@ because a relay would decode its clients' requests.
 **Cost.** During a search, a client with an unacknowledged renewal sends each replica of the delegate shard two small requests per second.
 
 **Test.** `TestForwardedPinRenewalIsSentWhileNoLeaderIsKnown` saw no request before the fix.
+
+**The independent fix of 951f97ec.** A client always has the address of a [proxy](proxy.md) or is direct, so `Send` drops no renewal. The tester's scenario was not repeated.
+Its test is `TestProxiedPinRenewalIsSentWhileNoLeaderIsKnown`.

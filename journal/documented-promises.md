@@ -15,7 +15,7 @@ An independent reader (a model) listed 32 such places in the second version. Thi
 | A shard waits for a dead node if another has rebooted. | Intended: the alternative trusts a stale disk. |
 | All transactions need the metadata group. | Kept. Each takes a timestamp, so each touches that group, and the specification lets those be delayed. |
 | An abort can leave locks on an unreachable shard. | As in the specification. They end when it reconnects, and heartbeats no longer keep them. |
-| The peak load was shown on 48 nodes, not on a few hundred. | The README says so. [Performance](../docs/performance.md#faults) has the runs. |
+| The peak load was shown on 48 nodes, not on a few hundred. | The README says so. `docs/performance.md` of 6de2e5db has the runs. |
 | A hot key commits a few hundred times a second. | A speed limit, not a fault. Its starvation bugs were fixed. |
 | Clusters of one or two nodes have fewer replicas. | Kept. A single node now refuses a stale directory that its marker reveals. |
 

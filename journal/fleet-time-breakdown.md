@@ -31,7 +31,7 @@ The load's shares cover its first 312 s, which is the 90% mark.
   68 s, and would give 24 s if scaled by the highest busy share of 36%. The nodes wrote 52 GB each, 4.2 times the data.
 - **Latency.** `benchmarks/networkfloor` sent single bytes in the protocol's patterns for 20 s beside the load. A bare round trip took 7.4 ms there, and 2.7 ms on the idle fleet. The patterns
   omit the confirmation of reads, so the limit is that of a design without it.
-- **Rate.** 384 cores at the [73 to 93 µs](../docs/performance.md#roofline) that a `claim` needs without reads, syncs, Pebble and garbage collection. That cost was measured on another machine, and ignores the network.
+- **Rate.** 384 cores at the 73 to 93 µs (the roofline in `docs/performance.md` of 6de2e5db) that a `claim` needs without reads, syncs, Pebble and garbage collection. That cost was measured on another machine, and ignores the network.
   At 400,000 txn/s, the node processes used 426 µs per transaction, and their machines 597.
 
 ## What the machines waited for

@@ -23,6 +23,6 @@ process and tenant, which might never come. A released job is ready for any work
 
 ## Limits
 
-- Until the release commits, the job can be `Dead`, and `DeleteOldest` could delete it. A client that is closed or crashes first leaves the attempt counted.
+- Until the release commits, the job can be `Dead`, and `DeleteOldest` could delete it. A client that crashes first leaves the attempt counted, and at first so did one that was closed.
 - A release after a revocation first recognized its job by ID, tenant, payload and limits. It now uses a [revocation list](queue-revocation-list.md).
 - A first version of the outage test killed the nodes during the claim's commit. It passed without any release. It now blocks the renewal, and asserts `UncountedClaims`.

@@ -209,3 +209,51 @@ An independent tester (a model) read the diffs from 6237bd7c to a9644b11, and re
 | `TestRecoverThatLeavesAShardClosedIsNotTakenOver` | Since bfdf614c, it zeroes `CommitTerm` in all reports, which was not recorded. Its assertions are unchanged. The old scenario failed only in `AreClosed`, because `recover` now refuses before it closes the shard, which is the better answer. | `TestRecoverThatRefusesBeforeItClosesAShardIsNotTakenOver` runs the old scenario, and requires an unchanged generation. |
 | `TestUndoneClaimKeepsItsPositionAfterARequeueIntoAnotherPartition` | It checked no counters, and its README row was narrowed too far. | It checks them. The row and `TestUndoneClaimKeepsItsPositionAfterARequeue` are restored, with a case of two claims. The Python and Node.js workers still have no test of this. |
 | `TestReleaseUncountsAClaimThatNoRevocationListHas` | It writes the full list directly, so nothing checked the oldest retained token. | `TestLateRelease/finds_the_oldest_token_of_a_full_revocation_list` does, in Go only. The reviewer saw all three languages pass on real processes. |
+
+## Second review of the line of 951f97ec: c4ec086 to 36ec0512
+
+A model that wrote none of these changes read the diffs of the tests of load control, health, the simulator, recovery and the queue workers. It ran no mutation tests.
+Most files of `multiraft` got only a comparison of the removed words. For the coordinator's delegation and outage tests, the shard's lock-wait reports, the engine's throttle and
+`workers_calls_test.go`, it only compared the deleted names with the authors' reasons. It read no changed benchmark.
+
+| test | what was lost | action |
+| --- | --- | --- |
+| `TestBacklogOfAnOutageDrainsWithoutRefusals` | The bound on the requests in flight, which was 256. | **Fails when restored:** 10,240 after 2.5 s, because slots expire. The model has no router, which would suspend a silent leader. Expected failure `TestRequestsToAStalledShardAreBounded`. |
+| `TestNothingWaitsBelowSaturation` | 50% of the capacity instead of 90%. | Restored, after 1 s of warm-up. It passes. |
+| `TestFleetReturnsToItsLoadAfterAStall` | A burst replaced the stall. | Restored. It passes. A first version charged heartbeats by the queue's delay, which includes the stall and the heartbeats themselves, and never recovered. |
+| `TestLatencyWithoutLoadDelaysNoTxn`, slow disks | A sudden rise of the latency. | Restored. It passes. |
+| `TestDeclinedCallsWaitUntilTheQueueIsFull` | Any positive pressure passed. | It requires that of a delay of 1 s, and passes. |
+| `TestRecurringStallsCauseCooldown` | 15 stalls instead of 6. | Lowered to the 8 that the judge needs. |
+| `TestOverloadKeepsTheCapacityAndSharesItEqually` | Queues of 50 to 100 ms; now 60 to 195 ms. | Not restored: the documented target is now 60 ms. |
+| `TestOpenTxnsDelayNoNewOne`, `TestResumedReadsOfAnUnavailableShardDelayNoBegin`, `TestCallsBehindLocksDoNotKeepTheWindowFull`, `TestRequestsThatBypassAWindowStarveNoWaiter` | A start may wait 300 ms for slots to expire, and 1 s in the last. | Not restored: it follows from the expiry of slots. The second contradicts `docs/client.md`, where a shard without a leader delays no other shard's calls. |
+| `TestBacklogMakesNoNodeSlowAfterAPeerHasSaturated`, two slow nodes of three | The first scenario now ends in a cooldown, and the second in no eviction. | Not restored: the documented rules have changed. |
+| `TestExampleWorkersLeaveACommitWhosePrimaryIsUnavailable`, `TestExampleWorkersReadTheClockAfterADelayedScan` | The node now runs these transactions. | The tests of `WaitAndClaim` cover a claim. The review found no successor for a completion whose primary fails. |
+| `TestWorkersOfThreeLanguagesRunEachJobOnceWhileNodeDies` | The number of calls per worker operation. | Not restored. Each job must still run once. |
+
+Accepted: `TestTransferLeaderships`, `TestMetadataGroupRecoversFromTheCheckpointOfALearner`, the confirmations of `recover`, the snapshot slots, the merged appends and `bare_loops`.
+Also accepted is 16579cde: `restartBesideDeadNode` still injects the early restart, and requires service only after the demotion, as the tests under "Changed promises" do.
+
+| other seeds | result |
+| --- | --- |
+| 1,500 from 91000000, and 3,000 from 92000000 | No safety violation. In 91000121 a healthy cluster has none of the nodes that a client knows: an expected failure. In 92000406 and 92002432, commits stop for under 5 s after a restart beside a dead node that had failed shortly before, which resembles `TestRestartBesideATwiceFailedNodeResumesInTime`. |
+| power loss, 72 cases | All pass. |
+| `TestNoNodeIsSlowAtAUniformLongRoundTrip`, 60 seeds | No node is slow, but seed 23 has a late election: an expected failure. The cause is unknown. |
+| `bare_loops`, 8 keys, 40 seeds | Seed 18 has no commit for 4 s, and 9 after 6.6 s. |
+
+## Third review of the line of 951f97ec: 7fc4ac91 to 7a9bc59c
+
+An independent tester (a model) read every hunk that removes a line from a test, a fault scenario or test data, and compared the names of the tests. It ran no mutation tests.
+It found no unlisted weakening, and restored nothing.
+
+| test | what was lost | verdict |
+| --- | --- | --- |
+| `TestRestoredLeaderServesNoStaleDelayedRead` | A sender that is restored together with the leader. | Accepted for a delayed message, which it now really delays. The lost case is not fixed: the fault model in `docs/replication.md` now excludes it. |
+| `TestCountsIncludeAnUnavailableFirstVersionPartitionAddedAfterTheMigration`, `TestCountsIncludeALegacyPartitionThatIsAddedAfterTheMigration` | A writer that stores no partition count. | Accepted: the manual of 4a1791b forbids that writer. |
+| `TestLeadersAreStableAfterRestartsAtALongRoundTrip` | It no longer fails once the bug is fixed. | Accepted: any new message changes the seed's schedule. |
+| `TestSeedsOfReplacedAndTwiceFailedNodes` | Nothing, but its seeds may no longer reach their scenarios, for the same reason. | Accepted: the router and `multiraft` have direct tests. |
+| `TestMutualTLS` | A handshake without a certificate had to fail. | Accepted: tokens need it, and `TestTokens` requires 403 on six paths. |
+| `TestInvalidRequestsAreRefused`, `TestRequestsAreRedirected` | An unknown group was invalid. | Accepted: both answers are now asserted. |
+| `TestEntryCommitsTheValuesOfOneLargeTransaction`, `TestCheckpointMovesLargeValuesToTheStore` | An exact size; now within 2 KiB. | Accepted: the size includes the locks. |
+| the resolver storm and the coordinator's crash | Errors that a split causes. | Accepted: only the new variants with splits allow them. |
+
+As strict as before: the two tests of `heaplimit.Wait`, the transport's tests, `TestCopyOfPrewriteOutlivesSource`, the events of a one-phase commit, and the tests that moved to `txnid` and `writeset`.

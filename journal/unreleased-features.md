@@ -1,5 +1,7 @@
 # Features that were built but not released
 
+This entry describes release 6de2e5db. The next release merged that work.
+
 A queue service, online splits, tenants, key expiry and a new load control were built after c4ec086, and never passed CI. Commit 951f97ec has their last
 files, without their individual commits. It is in the history through a merge that changes no file, so that a later release can port from it.
 
