@@ -31,6 +31,9 @@ nothing and exits with code 2. A node that has restarted or paused cannot prove 
 current. Name it in --confirm-current only if it was not restored from a copy or a snapshot, not
 named in --lost before, and has been ready since it last started on an empty store.
 
+It also exits with 2 if the missing disks could serve as a second cluster. Erase or detach them,
+and then add --confirm-destroyed. The result names each confirmation on which it rests.
+
 A loss that shows only once the shards have restarted leaves its shards closed, with exit code 1.
 Once the shards serve, it reads a copy of each that has fewer than three, and exits with 1 if all
 of its copies are damaged. A repeated command repeats that check.
@@ -41,7 +44,7 @@ can identify, and leaves a report in "primakv status" until "primakv recover --a
 If the command fails or is interrupted, run it again.`,
 		Example: `  primakv recover --lost 10.0.0.2:7400 --dry-run
   primakv recover --lost 2 --confirm-current 3
-  primakv recover --lost 2,3 --accept-data-loss
+  primakv recover --lost 2,3 --accept-data-loss --confirm-destroyed
   primakv recover --acknowledge`,
 		Args: requireArguments(),
 	}
@@ -49,11 +52,12 @@ If the command fails or is interrupted, run it again.`,
 	var config generation.Config
 	command.Flags().Var(&addressList{target: &config.LostNodes}, "lost", "comma-separated IDs or advertised addresses of the `nodes` to retire")
 	command.Flags().Var(&addressList{target: &config.CurrentNodes}, "confirm-current", "confirm that these `nodes` were not restored from a copy or a snapshot, retired or half rebuilt")
+	command.Flags().BoolVar(&config.AreLostDisksDestroyed, "confirm-destroyed", false, "confirm that no node runs or can ever start on a missing disk")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "continue even if acknowledged writes may be lost")
 	command.Flags().BoolVar(&config.ClosesLossyShards, "close-lossy-shards", false, "continue, but keep the shards closed that may have lost writes")
 	command.Flags().BoolVar(&config.IsDryRun, "dry-run", false, "check the plan, and change nothing")
 	acknowledges := command.Flags().Bool("acknowledge", false, "only remove the reports of earlier data losses from the status")
-	for _, name := range []string{"lost", "confirm-current", "accept-data-loss", "close-lossy-shards", "dry-run"} {
+	for _, name := range []string{"lost", "confirm-current", "confirm-destroyed", "accept-data-loss", "close-lossy-shards", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("acknowledge", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -91,6 +95,10 @@ type recoveryJSON struct {
 	UnconfirmedNodes []string           `json:"unconfirmed_nodes,omitempty"`
 	UnverifiedShards []keyspace.GroupID `json:"unverified_shards,omitempty"`
 	DamagedShards    []keyspace.GroupID `json:"damaged_shards,omitempty"`
+
+	AssumedCurrentNodes        []string `json:"assumed_current_nodes,omitempty"`
+	AssumesEarlierConfirmation bool     `json:"assumes_earlier_confirmation,omitempty"`
+	AssumesDestroyedDisks      bool     `json:"assumes_destroyed_disks,omitempty"`
 }
 
 func recoverCluster(ctx context.Context, client *admin.Client, config generation.Config, output io.Writer, asJSON bool) error {
@@ -101,12 +109,20 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 	}
 	result, err := client.Recover(ctx, config)
 	summary := recoveryJSON{IsNeeded: result.IsNeeded, IsRecovered: err == nil && result.Generation != 0, LossyShards: result.LossyShards, UnverifiedShards: result.UnverifiedShards}
+	summary.AssumedCurrentNodes = result.Assumptions.CurrentNodes
+	summary.AssumesEarlierConfirmation = result.Assumptions.HasInheritedConfirmation
+	summary.AssumesDestroyedDisks = result.Assumptions.AreLostDisksDestroyed
 	for _, node := range result.RetiredNodes {
 		summary.RetiredNodes = append(summary.RetiredNodes, node.Address)
 	}
 	var loss *generation.DataLossError
 	if errors.As(err, &loss) && asJSON { // The message names only the first shards.
 		writeErr = cmp.Or(writeErr, writeJSON(output, recoveryJSON{IsNeeded: true, LossyShards: loss.Shards, UnconfirmedNodes: loss.UnconfirmedNodes}))
+	}
+	var splitBrain *generation.SplitBrainError
+	if errors.As(err, &splitBrain) && asJSON {
+		refusal := recoveryJSON{IsNeeded: true, LossyShards: result.LossyShards, UnconfirmedNodes: splitBrain.UnconfirmedNodes}
+		writeErr = cmp.Or(writeErr, writeJSON(output, refusal))
 	}
 	var verificationErr *generation.VerificationError
 	if errors.As(err, &verificationErr) && asJSON {
@@ -115,7 +131,7 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 	}
 	switch {
 	case errors.Is(err, generation.ErrInvalidLostNodes), errors.Is(err, generation.ErrInvalidCurrentNodes), errors.Is(err, generation.ErrDiskFull),
-		errors.Is(err, generation.ErrOutdatedNode), loss != nil && !loss.AreClosed:
+		errors.Is(err, generation.ErrOutdatedNode), loss != nil && !loss.AreClosed, splitBrain != nil:
 		return usageError{err}
 	case errors.Is(err, generation.ErrNodeUnavailable):
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
@@ -150,11 +166,10 @@ func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
 		lines = append(lines, clusterstatus.DescribeLoss(loss)+"; `primakv status` shows this until `primakv recover --acknowledge`")
 	case len(summary.LossyShards) > 0:
 		lines = append(lines, "the surviving disks may lack acknowledged writes of "+clusterstatus.NameGroups(summary.LossyShards))
-	case len(summary.UnverifiedShards) > 0:
-		lines = append(lines, "no acknowledged write is lost, unless a table is damaged")
 	default:
-		lines = append(lines, "no acknowledged write is lost")
+		lines = append(lines, describeLosslessResult(summary))
 	}
+	lines = append(lines, describeAssumptions(summary)...)
 	if len(summary.UnverifiedShards) > 0 {
 		lines = append(lines, generation.DescribeUnverifiedShards(summary.UnverifiedShards))
 	}
@@ -162,4 +177,34 @@ func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
 		lines = append(lines, "a recovery retires "+strings.Join(summary.RetiredNodes, ", ")+"; keep those nodes stopped, and start each replacement on an empty data directory")
 	}
 	return strings.Join(lines, "\n")
+}
+
+func describeLosslessResult(summary recoveryJSON) string {
+	var exceptions []string
+	if len(summary.AssumedCurrentNodes) > 0 || summary.AssumesEarlierConfirmation || summary.AssumesDestroyedDisks {
+		exceptions = append(exceptions, "an assumption below is false")
+	}
+	if len(summary.UnverifiedShards) > 0 {
+		exceptions = append(exceptions, "a table is damaged")
+	}
+	if len(exceptions) == 0 {
+		return "no acknowledged write is lost"
+	}
+	return "no acknowledged write is lost, unless " + strings.Join(exceptions, " or ")
+}
+
+func describeAssumptions(summary recoveryJSON) (lines []string) {
+	if len(summary.AssumedCurrentNodes) > 0 {
+		lines = append(lines, "assumed without proof (--confirm-current): the disks of "+
+			strings.Join(summary.AssumedCurrentNodes, ", ")+
+			" are current; if one is an old copy, the writes after that copy may be lost without a report")
+	}
+	if summary.AssumesEarlierConfirmation {
+		lines = append(lines, "assumed without proof: any --confirm-current of the interrupted run was true")
+	}
+	if summary.AssumesDestroyedDisks {
+		lines = append(lines, "assumed without proof (--confirm-destroyed): no node runs on a missing disk; "+
+			"otherwise a second cluster may acknowledge writes that this one never has")
+	}
+	return lines
 }

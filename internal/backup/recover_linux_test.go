@@ -76,7 +76,7 @@ func (c *recoverableCluster) recoverFirstNode() {
 	c.startNode(1)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
-	_, err := c.admin.Recover(ctx, generation.Config{LostNodes: c.endpoints[2:], AcceptsDataLoss: true})
+	_, err := c.admin.Recover(ctx, generation.Config{LostNodes: c.endpoints[2:], AcceptsDataLoss: true, AreLostDisksDestroyed: true})
 	require.NoError(c.t, err)
 }
 

@@ -255,7 +255,7 @@ func (d diagnoser) adviseRecovery() string {
 	if len(downIDs) > 0 {
 		command += " --lost " + strings.ReplaceAll(d.nameNodes(downIDs), " ", "")
 	}
-	return fmt.Sprintf("run `%s`, which refuses a possible loss of data%s", command, d.adviseConfirmation(command))
+	return fmt.Sprintf("run `%s`, which refuses a possible loss of data%s", command, d.describeUnverifiedDisks())
 }
 
 func (d diagnoser) adviseRelease(nodeNames string) string {

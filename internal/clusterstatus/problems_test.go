@@ -55,7 +55,9 @@ func TestSingleVoterBesideARecoveringLearnerNeedsARecovery(t *testing.T) {
 	}
 	problem := assembleShard([]uint32{1, 2}, map[uint32]*wire.ReplicaStatus{1: newReplica(), 2: newReplica(), 3: nil, 4: nil}).Problems[0]
 	require.Contains(t, problem.Description, "the single voter on a:1")
-	require.Contains(t, problem.Action, "`primakv recover --confirm-current a:1,b:1`")
+	require.Contains(t, problem.Action, "run `primakv recover`, which")
+	require.Contains(t, problem.Action, "the disks of a:1, b:1 cannot be verified")
+	require.NotRegexp(t, "--confirm-current [ab]:1", problem.Action, "only the operator knows of a restore")
 	require.Contains(t, problem.Action, "rebuilt from an empty store without becoming ready")
 	require.NotContains(t, problem.Action, "wait for the election")
 }

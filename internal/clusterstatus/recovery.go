@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
@@ -13,8 +12,14 @@ import (
 
 const unfinishedRecoveryAction = "wait for `primakv recover` to finish, or run it again"
 
-// ConfirmationCondition is what an operator asserts of the nodes in `primakv recover --confirm-current`.
-const ConfirmationCondition = "none of them was restored from a copy or a snapshot, named in an earlier --lost, or rebuilt from an empty store without becoming ready"
+// AdviseConfirmation explains --confirm-current for nodeNames. Any of them may run on an old copy,
+// so the advice contains no argument that an operator could paste without checking each node.
+func AdviseConfirmation(nodeNames string) string {
+	return "the disks of " + nodeNames + " cannot be verified after a restart or a pause: " +
+		"name a node in --confirm-current only if you know that it was not restored from a copy or a " +
+		"snapshot, named in an earlier --lost, or rebuilt from an empty store without becoming ready, " +
+		"because a false confirmation loses writes without a report"
+}
 
 // IsServing reports whether group has a leader that a recovery does not keep closed.
 func IsServing(group *wire.GroupStatus) bool {
@@ -51,9 +56,9 @@ func isFrozenByRecovery(report *wire.NodeReport) bool {
 	return report.GetIsFrozen() && !report.IsRetired
 }
 
-// adviseConfirmation extends the advice to run command with the nodes whose disks it may be unable to verify: those with an
+// describeUnverifiedDisks extends the advice to recover with the nodes whose disks that may be unable to verify: those with an
 // untrusted copy of a shard that has no leader to confirm it. It omits the nodes that a fence proves to be old copies.
-func (d diagnoser) adviseConfirmation(command string) string {
+func (d diagnoser) describeUnverifiedDisks() string {
 	var nodeIDs []uint32
 	for _, shard := range d.status.Shards {
 		for _, replica := range shard.Replicas {
@@ -65,12 +70,10 @@ func (d diagnoser) adviseConfirmation(command string) string {
 	var advice string
 	rolledBackIDs := listRolledBackNodes(d.status)
 	if nodeIDs = slices.DeleteFunc(nodeIDs, func(nodeID uint32) bool { return slices.Contains(rolledBackIDs, nodeID) }); len(nodeIDs) > 0 {
-		names := d.nameNodes(slices.Compact(slices.Sorted(slices.Values(nodeIDs))))
-		command += " --confirm-current " + strings.ReplaceAll(names, " ", "")
-		advice = fmt.Sprintf("; if it cannot verify %s, and %s, run `%s`", names, ConfirmationCondition, command)
+		advice = "; " + AdviseConfirmation(d.nameNodes(slices.Compact(slices.Sorted(slices.Values(nodeIDs)))))
 	}
 	if len(rolledBackIDs) > 0 {
-		advice += fmt.Sprintf("; the logs on %s are provably old, so if it still refuses and no current disk can return, run `%s --accept-data-loss`", d.nameNodes(rolledBackIDs), command)
+		advice += fmt.Sprintf("; the logs on %s are provably old, so if it still refuses and no current disk can return, add --accept-data-loss", d.nameNodes(rolledBackIDs))
 	}
 	return advice
 }

@@ -35,32 +35,40 @@ type GroupPlan struct {
 	Intact []Replica
 	// SnapshotRecipients holds the voters that lack an entry which the source has truncated.
 	SnapshotRecipients []Replica
-	// RolledBackNodeIDs holds the nodes of the members whose logs end before an entry that all members have acknowledged.
+	// RolledBackNodeIDs holds the nodes of the forks, and of the members whose logs end before an
+	// entry that all members have acknowledged.
 	RolledBackNodeIDs []uint32
 }
 
 // PlanGroup takes the surviving replicas of one group, at least one.
 func PlanGroup(replicas []Replica) GroupPlan {
-	plan := GroupPlan{Intact: slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool { return !replica.IsCurrent || isStale(replica, replicas) })}
-	committed := slices.MaxFunc(replicas, func(a, b Replica) int { return comparePositions(a.Committed, b.Committed) }).Committed
+	originals := slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool {
+		return isFork(replica, replicas)
+	})
+	// If two originals contradict each other, both entries may be acknowledged, and one will be lost.
+	plan := GroupPlan{Intact: slices.DeleteFunc(slices.Clone(originals), func(replica Replica) bool {
+		return !replica.IsCurrent || isStale(replica, replicas) || isContradicted(replica, originals)
+	})}
+	committed := slices.MaxFunc(originals, func(a, b Replica) int { return comparePositions(a.Committed, b.Committed) }).Committed
 	// Only an intact log is the source of a lossless plan. Another may be a restored leader's, with different entries under the same
 	// terms and indexes. If it knows of a commit that all intact logs lack, one of those is not what it was confirmed to be.
 	if source, isFound := chooseSource(plan.Intact, committed); isFound && plan.intersectsMajorities(source.VoterSets) {
 		plan.Source, plan.IsLossless = source, true
 	} else {
-		plan.Source, _ = chooseSource(replicas, committed)
+		plan.Source, _ = chooseSource(originals, committed)
 	}
 	plan.Restart = &wire.GroupRestart{Group: plan.Source.Group, SourceReplicaId: plan.Source.ReplicaId}
 	for _, replica := range replicas {
-		if slices.Contains(plan.Source.Members, replica.ReplicaId) &&
-			clusterstatus.IsRolledBack(replica.ReplicaId, replica.HasUnfinishedRebuild, replica.Last, plan.Source.Replicated) {
+		isRolledBack := slices.Contains(plan.Source.Members, replica.ReplicaId) &&
+			clusterstatus.IsRolledBack(replica.ReplicaId, replica.HasUnfinishedRebuild, replica.Last, plan.Source.Replicated)
+		if isRolledBack || isFork(replica, replicas) {
 			plan.RolledBackNodeIDs = append(plan.RolledBackNodeIDs, keyspace.GetNodeID(replica.ReplicaId))
 		}
 		isVoter := slices.ContainsFunc(plan.Source.VoterSets, func(voters *wire.VoterSet) bool { return slices.Contains(voters.ReplicaIds, replica.ReplicaId) })
 		if !isVoter && lacksEntry(replica.ReplicaLog, committed) {
 			plan.LaggingLearnerNodeIDs = append(plan.LaggingLearnerNodeIDs, keyspace.GetNodeID(replica.ReplicaId))
 		}
-		if replica == plan.Source || slices.Contains(plan.Source.Members, replica.ReplicaId) && !lacksEntry(plan.Source.ReplicaLog, replica.Committed) {
+		if replica == plan.Source || slices.Contains(plan.Source.Members, replica.ReplicaId) && !lacksCommitOf(plan.Source.ReplicaLog, replica.ReplicaLog) {
 			plan.Restart.Voters = append(plan.Restart.Voters, replica.ReplicaId)
 			if lacksEntry(replica.ReplicaLog, plan.Source.TermStarts[0]) {
 				plan.SnapshotRecipients = append(plan.SnapshotRecipients, replica)

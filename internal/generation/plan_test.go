@@ -145,3 +145,21 @@ func TestEveryPlanStartsTheOracleAboveTheRecordFloors(t *testing.T) {
 		require.Greater(t, plan.ClusterMap.OracleFloor, recordFloor+keyspace.RecoveryTimestampSkip-keyspace.MaxOracleFloorLag, "isMetadataLossless: %t", isMetadataLossless)
 	}
 }
+
+func TestOnlySurvivorOfAQuorumMustBeTrusted(t *testing.T) {
+	clusterMap := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 1)
+	mayLeaveSecondCluster := func(areCurrent ...bool) bool {
+		var survivors []Survivor
+		for index, isCurrent := range areCurrent {
+			replica := newLog(uint64(index+1), 1, 1)
+			replica.Group, replica.IsCurrent = keyspace.MetadataGroup, isCurrent
+			survivors = append(survivors, Survivor{NodeID: uint32(index + 1), ClusterMap: clusterMap, Replicas: []Replica{replica}})
+		}
+		return NewPlan(clusterMap, 1, nil, survivors).MayLeaveSecondCluster
+	}
+	require.False(t, mayLeaveSecondCluster(true, true))
+	require.False(t, mayLeaveSecondCluster(true, true, false))
+	require.True(t, mayLeaveSecondCluster(true, false))
+	require.True(t, mayLeaveSecondCluster(false, false))
+	require.True(t, mayLeaveSecondCluster(true))
+}

@@ -46,8 +46,11 @@ type Config struct {
 	LostNodes []string
 	// CurrentNodes names nodes likewise. The operator confirms that they were neither restored from a copy nor lost in an earlier
 	// recovery, which a replica cannot know from its start until it is trusted. Evidence to the contrary prevails.
-	CurrentNodes    []string
-	AcceptsDataLoss bool
+	CurrentNodes []string
+	// AreLostDisksDestroyed is the operator's guarantee that no node runs or will start on a disk
+	// that the run has not inspected.
+	AreLostDisksDestroyed bool
+	AcceptsDataLoss       bool
 	// ClosesLossyShards continues after a possible loss, as after one that only the audit finds.
 	ClosesLossyShards bool
 	IsDryRun          bool
@@ -67,6 +70,18 @@ type Result struct {
 	// UnverifiedShards have fewer than three readable copies, and none is verified: the run is dry, the nodes are of an earlier
 	// release, or the run ends with a VerificationError. They may include the metadata group.
 	UnverifiedShards []keyspace.GroupID
+	Assumptions      Assumptions
+}
+
+// Assumptions are the confirmations on which a Result rests, and which no node could verify.
+type Assumptions struct {
+	// CurrentNodes holds the addresses of those Config.CurrentNodes without which a shard would be
+	// lossy, or a second cluster possible.
+	CurrentNodes []string
+	// HasInheritedConfirmation means that an interrupted run may have found a shard lossless only by
+	// its own Config.CurrentNodes.
+	HasInheritedConfirmation bool
+	AreLostDisksDestroyed    bool
 }
 
 // Run is a recovery in progress.
@@ -151,7 +166,7 @@ func (r *Run) checkPlan() {
 	switch electionWait := r.getElectionWait(generation); {
 	case generation > keyspace.MaxGeneration:
 		r.finish(fmt.Errorf("the clock shows %v, which gives generation %d, expected at most %d", r.config.Time, generation, uint64(keyspace.MaxGeneration)))
-	case !r.hasInspectedTwice && (errors.As(err, new(*DataLossError)) || err == nil && electionWait > 0):
+	case !r.hasInspectedTwice && (isRefusal(err) || err == nil && electionWait > 0):
 		r.config.Loop.After(electionWait, func() { r.continueWith(r.inspectAgain)(nil) })
 	case err != nil:
 		r.finish(err)
@@ -175,8 +190,12 @@ func (r *Run) inspectAgain() {
 	}
 	r.inspect(r.continueWith(func() {
 		if slices.ContainsFunc(survivors, hasRestarted) {
+			groups := result.LossyShards
+			if len(groups) == 0 {
+				groups = []keyspace.GroupID{keyspace.MetadataGroup}
+			}
 			r.finish(fmt.Errorf("the plan is void: a node has restarted since the disks appeared to lack acknowledged writes of %s; "+
-				"nothing was changed; name any node that runs on an old copy in --lost, and repeat the command", clusterstatus.NameGroups(result.LossyShards)))
+				"nothing was changed; name any node that runs on an old copy in --lost, and repeat the command", clusterstatus.NameGroups(groups)))
 			return
 		}
 		for _, node := range survivors {

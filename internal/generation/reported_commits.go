@@ -33,10 +33,14 @@ func (r *Run) lacksReportedCommit(shard GroupPlan) bool {
 // which proves their replicas intact. It is 0 if none holds any, or if no election could make them lossless.
 func (r *Run) getElectionWait(generation uint64) time.Duration {
 	lossyShards := r.result.LossyShards
-	if len(lossyShards) == 0 || len(r.listUnconfirmedNodes(r.planWithConfirmation(generation, r.confirmedNodeIDs))) == 0 {
+	if len(lossyShards) == 0 {
 		return 0
 	}
 	plan := r.planWithConfirmation(generation, listNodeIDs(r.survivors))
+	pending := r.planWithConfirmation(generation, r.confirmedNodeIDs).ClusterMap.PendingRecovery
+	if len(subtractShards(pending.LossyShards, plan.ClusterMap.PendingRecovery.LossyShards)) == 0 {
+		return 0
+	}
 	if slices.ContainsFunc(lossyShards, func(shard keyspace.GroupID) bool { return r.lacksReportedCommit(plan.Groups[shard]) }) {
 		return 0
 	}

@@ -15,7 +15,8 @@ import (
 // has all that it has acknowledged. The absence of evidence against it is none: after a restart, an old copy of a disk can be
 // identical to a current one. See journal/recover-verdict.md.
 
-// makePlan plans generation from the latest inspections. It fails at a possible loss that the Config does not allow, and at a full disk.
+// makePlan plans generation from the latest inspections. It fails at a possible loss or second
+// cluster that the Config does not allow, and at a full disk.
 func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if len(r.listInitializedSurvivors()) == 0 {
 		return nil, fmt.Errorf("%w: no node remains", ErrInvalidLostNodes)
@@ -32,6 +33,14 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	r.result.LossyShards = mergeShards(plan.ClusterMap.PendingRecovery.LossyShards, plan.UnreadableShards)
 	if len(r.result.LossyShards) > 0 && !r.config.AcceptsDataLoss && !r.config.ClosesLossyShards {
 		return nil, &DataLossError{Shards: r.result.LossyShards, UnreadableShards: plan.UnreadableShards, UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
+	}
+	if plan.MayLeaveSecondCluster && !r.config.AreLostDisksDestroyed {
+		return nil, &SplitBrainError{UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
+	}
+	r.result.Assumptions = Assumptions{
+		CurrentNodes:             r.listDecisiveNodes(r.planWithConfirmation(generation, nil), plan),
+		HasInheritedConfirmation: len(listInheritedShards(r.plannedFromMap)) > 0,
+		AreLostDisksDestroyed:    plan.MayLeaveSecondCluster,
 	}
 	return plan, cmp.Or(r.checkDiskSpace(plan), r.checkReleases())
 }
@@ -99,12 +108,18 @@ func describeSurvivor(nodeID uint32, inspection *wire.NodeInspection, isConfirme
 	return survivor
 }
 
-// listUnconfirmedNodes returns the addresses of the unproven replicas of those lossy shards of plan that a confirmation would clear.
-func (r *Run) listUnconfirmedNodes(plan *Plan) (addresses []string) {
+// listUnconfirmedNodes returns the addresses of the nodes whose confirmation would improve plan.
+func (r *Run) listUnconfirmedNodes(plan *Plan) []string {
 	confirmed := r.planWithConfirmation(plan.ClusterMap.Generation, listNodeIDs(r.survivors))
+	return r.listDecisiveNodes(plan, confirmed)
+}
+
+// listDecisiveNodes returns the addresses of the replicas that are intact only in confirmed, of the
+// groups that are lossy only in unconfirmed.
+func (r *Run) listDecisiveNodes(unconfirmed, confirmed *Plan) (addresses []string) {
 	var nodeIDs []uint32
-	for _, shard := range subtractShards(plan.ClusterMap.PendingRecovery.LossyShards, confirmed.ClusterMap.PendingRecovery.LossyShards) {
-		nodeIDs = append(nodeIDs, listAddedNodeIDs(plan.Groups[shard], confirmed.Groups[shard])...)
+	for _, group := range subtractShards(unconfirmed.listLossyGroups(), confirmed.listLossyGroups()) {
+		nodeIDs = append(nodeIDs, listAddedNodeIDs(unconfirmed.Groups[group], confirmed.Groups[group])...)
 	}
 	for _, node := range r.survivors {
 		if slices.Contains(nodeIDs, node.Id) {

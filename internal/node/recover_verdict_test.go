@@ -16,6 +16,9 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
+// filledConfirmation matches advice that confirms a node in place of the operator.
+const filledConfirmation = `--confirm-current[ =](host|\d)`
+
 // tryRecoverUnconfirmed runs a recovery in which the operator confirms no node.
 func (c *cluster) tryRecoverUnconfirmed(lostNumbers ...int) error {
 	c.t.Helper()
@@ -34,10 +37,65 @@ func TestRecoverRefusesACopyThatIsNewerThanTheOtherSurvivor(t *testing.T) {
 	c.stopNode(3)
 	c.restartNode(1)
 	require.NoError(t, c.startNode(2, staleCopy))
-	require.ErrorContains(t, c.tryRecoverUnconfirmed(3), "--confirm-current host0001:7400,host0002:7400")
+	err := c.tryRecoverUnconfirmed(3)
+	require.ErrorContains(t, err, "the disks of host0001:7400, host0002:7400 cannot be verified")
+	require.NotRegexp(t, filledConfirmation, err.Error())
+	_, err = c.finishRecovery(c.startRecovery(generation.Config{CurrentNodes: []string{"1"}}, 3))
+	require.ErrorContains(t, err, "the disks of host0002:7400 cannot be verified")
 	c.restartNode(3)
 	c.waitUntilReady()
 	require.Equal(t, "new", c.readValue())
+}
+
+// Nodes 2 and 3 cannot distinguish a recovery of node 1 from its crash, after which they must serve.
+func TestRecoverRefusesToLeaveAMajorityThatMayServe(t *testing.T) {
+	for _, fault := range []string{"restart", "partition"} {
+		t.Run(fault, func(t *testing.T) {
+			c := startCluster(t, 3, 1, Config{})
+			c.getNode(1).isCutOff = true
+			c.scheduler.Advance(10 * time.Second)
+			c.dropsResponses = func(address string, source *process) bool { return source == nil && address != getAddress(1) }
+			if fault == "restart" {
+				c.stopNode(2)
+				c.stopNode(3)
+			}
+			for _, config := range []generation.Config{{AcceptsDataLoss: true}, {ClosesLossyShards: true, CurrentNodes: c.listAddresses()}} {
+				_, err := c.finishRecovery(c.startRecoveryWithExactConfig(config, 2, 3))
+				require.Equal(t, new(generation.SplitBrainError), err)
+			}
+			c.dropsResponses, c.client = nil, c.newClient()
+			if fault == "restart" {
+				c.restartNode(2)
+				c.restartNode(3)
+			}
+			c.writeValue("new")
+			c.getNode(1).isCutOff = false
+			require.Zero(t, c.waitUntilReady().Generation)
+			require.Equal(t, "new", c.readValue())
+		})
+	}
+}
+
+func TestResultNamesTheConfirmationsOnWhichItRests(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	c.writeValue("old")
+	c.stopNode(3)
+	result, err := c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{IsDryRun: true}), 3))
+	require.NoError(t, err)
+	require.Zero(t, result.Assumptions, "trusted replicas need no confirmation")
+
+	c = startCluster(t, 3, 1, Config{})
+	c.writeValue("old")
+	c.stopNode(2)
+	c.stopNode(3)
+	result, err = c.finishRecovery(c.startRecovery(generation.Config{AcceptsDataLoss: true, IsDryRun: true}, 2, 3))
+	require.NoError(t, err)
+	require.Equal(t, generation.Assumptions{AreLostDisksDestroyed: true}, result.Assumptions)
+
+	c.restartNode(2)
+	result, err = c.finishRecovery(c.startRecovery(c.confirmAllNodes(generation.Config{}), 3))
+	require.NoError(t, err)
+	require.Equal(t, generation.Assumptions{CurrentNodes: []string{getAddress(2)}}, result.Assumptions)
 }
 
 // Node 3 is demoted, so node 1 alone is in every majority of its last configuration.
@@ -78,7 +136,7 @@ func TestRecoverCountsNoLogOfAnEarlierGeneration(t *testing.T) {
 }
 
 // unprovenShard has the nodes of shard 1 in startClusterWithProvableLoss.
-const unprovenShard = 6
+const unprovenShard = 7
 
 // startClusterWithProvableLoss leaves a node of shard 1 on an old copy. Only that shard has a transaction with a shard that proves it.
 func startClusterWithProvableLoss(t *testing.T, version clusterversion.Version) (c *cluster, dead int) {
@@ -222,10 +280,11 @@ func TestFenceOfAnotherShardRefutesTheConfirmationOfANode(t *testing.T) {
 		}
 	}
 	action := clusterstatus.Assemble(c.getNode(lagging).ClusterMap(), reports).Problems[0].Action
-	command := "`primakv recover --lost " + getAddress(dead) + " --confirm-current " + getAddress(lagging)
-	assert.Contains(t, action, command+"`")
+	assert.Contains(t, action, "`primakv recover --lost "+getAddress(dead)+"`")
+	assert.Contains(t, action, "the disks of "+getAddress(lagging)+" cannot be verified")
+	assert.NotRegexp(t, filledConfirmation, action)
 	assert.Contains(t, action, "the logs on "+getAddress(stale)+" are provably old")
-	assert.Contains(t, action, command+" --accept-data-loss`")
+	assert.Contains(t, action, "add --accept-data-loss")
 
 	var refusal *generation.DataLossError
 	require.ErrorAs(t, c.tryRecoverUnconfirmed(dead), &refusal)

@@ -224,7 +224,8 @@ func TestRecoverWaitsForHeldPreVotes(t *testing.T) {
 			}
 			c.scheduler.Advance(3 * time.Second)
 
-			result, err := c.finishRecovery(c.startRecovery(config, lostNumbers...))
+			config.AreLostDisksDestroyed = true // They are a majority of the metadata group.
+			result, err := c.finishRecovery(c.startRecoveryWithExactConfig(config, lostNumbers...))
 			require.NoError(t, err)
 			require.Empty(t, result.LossyShards)
 			require.Equal(t, "value", c.readValue())

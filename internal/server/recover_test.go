@@ -28,7 +28,7 @@ func startOnlySurvivor(t *testing.T) (*Server, generation.Config) {
 		join = []string{servers[0].Address()}
 	}
 	initCluster(t, servers[0], len(servers))
-	config := generation.Config{AcceptsDataLoss: true}
+	config := generation.Config{AcceptsDataLoss: true, AreLostDisksDestroyed: true}
 	for _, server := range servers[1:] {
 		require.NoError(t, server.Close())
 		config.LostNodes = append(config.LostNodes, server.Address())

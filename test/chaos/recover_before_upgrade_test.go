@@ -37,7 +37,7 @@ func TestRecoverAcceptsALossOnANodeOfTheRelease(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond, "the range of a loss starts at 0 until the shards have a safe point")
 	require.NoError(t, cluster.Kill(1))
 	require.NoError(t, cluster.Kill(2))
-	arguments := []string{"recover", "--lost", strings.Join(endpoints[1:], ","), "--timeout", "1m"}
+	arguments := []string{"recover", "--lost", strings.Join(endpoints[1:], ","), "--confirm-destroyed", "--timeout", "1m"}
 
 	output, err = runPrimakv(append(arguments, "--close-lossy-shards", "--confirm-current", endpoints[0], "--dry-run")...)
 	require.EqualError(t, err, "exit status 2", output)

@@ -30,7 +30,7 @@ func TestQueueAssumesNothingAcrossARecovery(t *testing.T) {
 	})
 	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
 	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
-	cli.requireSuccess("recover", "--lost", "2,3", "--accept-data-loss")
+	cli.requireSuccess("recover", "--lost", "2,3", "--accept-data-loss", "--confirm-destroyed")
 
 	producer.requireCommit(func(txn *primakv.Txn) error {
 		_, err := producer.Enqueue(t.Context(), txn, jobqueue.Job{ID: finished.ID, Tenant: queueTenant})

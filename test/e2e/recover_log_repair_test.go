@@ -37,7 +37,7 @@ func TestOnlyCopyOutlastsADamagedLogRecord(t *testing.T) {
 				damageLogRecord(t, cluster.NodeDirectory(0), formatValue(0))
 			}
 			require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
-			result := cli.run("recover", "--lost", "2,3", "--accept-data-loss")
+			result := cli.run("recover", "--lost", "2,3", "--accept-data-loss", "--confirm-destroyed")
 			if !isDamagedBeforeRecovery {
 				require.Zero(t, result.exitCode, result.stderr)
 				damageLogRecord(t, cluster.NodeDirectory(0), formatValue(0))
@@ -58,7 +58,7 @@ func TestOnlyCopyOutlastsADamagedLogRecord(t *testing.T) {
 					_, err := client.GetStatus(t.Context())
 					return err == nil
 				})
-				cli.requireSuccess("recover", "--accept-data-loss") // An only replica needs a recovery after each restart.
+				cli.requireSuccess("recover", "--accept-data-loss", "--confirm-destroyed") // An only replica needs a recovery after each restart.
 			} else {
 				waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))
 			}
@@ -106,7 +106,7 @@ func TestOnlyCurrentCopyOutlastsADamagedLogRecord(t *testing.T) {
 			return err == nil || !cluster.IsRunning(0)
 		})
 	}
-	result := cli.run("recover", "--accept-data-loss")
+	result := cli.run("recover", "--accept-data-loss", "--confirm-destroyed")
 	require.True(t, cluster.IsRunning(0), "the node with the only current copy has stopped")
 	require.Zero(t, result.exitCode, result.stderr)
 	waitForEqualReplicas(t, dialAdmin(t, cluster.Endpoints()))

@@ -31,7 +31,7 @@ func TestRecoverReportsNoSuccessBesideADamagedEngineManifest(t *testing.T) {
 		require.NoError(t, errors.Join(err, file.Close()))
 	}
 	require.NoError(t, errors.Join(cluster.Kill(1), cluster.Kill(2)))
-	result := cli.run("recover", "--lost", "2,3", "--accept-data-loss")
+	result := cli.run("recover", "--lost", "2,3", "--accept-data-loss", "--confirm-destroyed")
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, "has a damaged table, log or manifest")
 

@@ -88,6 +88,7 @@ func (s *simulation) recoverCluster(config generation.Config, lost ...*machine) 
 		}
 		config.CurrentNodes = listAddresses(config.Router.ClusterMap())
 		s.logf("recover --lost %v", config.LostNodes)
+		config.AreLostDisksDestroyed = config.AcceptsDataLoss || config.ClosesLossyShards
 		run := generation.Recover(config, func(final generation.Result, finalErr error) {
 			result, err = final, finalErr
 			done()

@@ -21,7 +21,10 @@ type recoverCommand struct {
 	lastErr    error
 }
 
+// startRecoverCommand confirms the destruction of the lost disks only if config allows a loss. Any
+// other run must succeed without that.
 func (s *simulation) startRecoverCommand(config generation.Config) *recoverCommand {
+	config.AreLostDisksDestroyed = config.AcceptsDataLoss || config.ClosesLossyShards
 	s.recoverCommand = &recoverCommand{sim: s, config: config, crashCount: s.scheduler.Rand().IntN(3)}
 	s.recoverCommand.startRun()
 	return s.recoverCommand
