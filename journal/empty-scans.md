@@ -36,3 +36,27 @@ The p50 of another client's commits on that shard went from 1.7 to 1.4 ms, from 
 `TestSkipLockedPageOmitsNoEarlierEntryWhoseInsertWasAcknowledged/update_of_a_stored_entry` failed for that reason. Behind three prepared claims, a claim took 11.6 to 13.9 ms instead of 3.6 to 5.8 ms (three means of 50, busy CPUs).
 `bench jobqueue --tenants 1 --workers 64` was too noisy to decide: 361 jobs/s instead of 557, and 678 instead of 426 with `--abandon 0`, in one run of 4 s each.
 The leader cannot tell an aborted claim from a running one until its primary answers, so any fix either waits so, or delays the report of an abort until all secondaries know it, which a failed one prevents.
+
+## Rotations, and many workers on one queue
+
+**Problem.** [Rotations](queue-fair-claims.md) and [the skip scan](skip-scan.md) were built on a branch without this rule. After the merge:
+
+- A rotation answered with an empty page beside an acknowledged insert, an aborted claim or the reservation of a late copy, and it passed an earlier insert of a group.
+- A page with entries walked all locks that it had passed, in search of inserts. The skip scan exists to avoid that walk.
+- That walk recognized an update by the keys that the scan had visited. The skip scan visits at most eight, so workers that take entries by a put waited for each other.
+
+**Fix.** A rotation calls the same functions as a scan. It drops a group whose entries are all held, so an empty page examines the due locks and reservations of the whole prefix.
+The lock table has a third index, of puts and adds. A query removes those whose key is stored, so it visits no deletion, and each update once.
+
+| claims ahead of the free entry | µs per scan before | after |
+| --- | --- | --- |
+| 0 | 5.4 | 5.9 |
+| 10 | 8.3 | 7.6 |
+| 1,000 | 37.7 | 6.9 |
+
+These are single runs of one leader without a network, and include the test's request and response.
+
+**Rejected.** A group behind an undecided insert could lose its turn, instead of delaying the shard's other groups by one query. Only a scan that waits gets an answer from after its own start,
+so that group would starve for as long as a prepared transaction lasts and other groups have entries.
+
+**What remains.** An empty page still visits each held entry of its range. A group with a header has no turn for 500 ms after one scan has received that header, unless one of its keys changes, and an empty page does not report it.

@@ -21,7 +21,7 @@ const finalizeTimeout = 25 * time.Millisecond
 // prewrite, or a later answer that txn is undecided, shows that the two transactions are concurrent.
 func (l *leader) mayBeDecidedElsewhere(txn *preparedTxn, scan scanQuery) bool {
 	isConcurrent := scan.Ts != 0 && (!txn.MayCommitBy(scan.Ts) || txn.Leader.undecidedTS >= scan.Ts)
-	return txn.Release() == nil && !isConcurrent && !l.state.HoldsKey(txn.Prewrite.Primary)
+	return txn.Release() == nil && !isConcurrent && !l.state.HoldsPrimary(txn.ID())
 }
 
 // isUnappliedAdd reports whether held is an add that the snapshot of scan includes. Unlike a put, it has no value before it is applied.
@@ -29,45 +29,44 @@ func isUnappliedAdd(held *lock, scan scanQuery) bool {
 	return held.Mutation.Operation == wire.Operation_ADD && held.Txn.Release() != nil && held.Txn.MayCommitBy(scan.ts)
 }
 
-// waitForOutcomes follows a skip-locked scan from which locks may have hidden an entry. If isHandled, it has parked or answered r.
-// hasUnresolvedLock is that of wire.ScanResponse.
-func (l *leader) waitForOutcomes(r request, scan scanQuery, locks iter.Seq[*lock]) (isHandled, hasUnresolvedLock bool) {
-	var youngest *lock // It is usually the last to be decided, so the scan does not start again for each lock.
+// findOutcomeBlocker follows a skip-locked scan from which locks may have hidden an entry. It
+// returns the lock to pass to waitForOutcome, or nil if the page is valid. hasUnresolvedLock is that
+// of wire.ScanResponse.
+func (l *leader) findOutcomeBlocker(scan scanQuery, locks iter.Seq[*lock]) (blocker *lock, hasUnresolvedLock bool) {
 	for held := range locks {
 		switch txn, isUnapplied := held.Txn, isUnappliedAdd(held, scan); {
 		case !isUnapplied && !l.mayBeDecidedElsewhere(txn, scan):
-		case scan.Ts == 0: // Without a fixed timestamp, a waiting scan could starve.
-			r.Reply(new(wire.Response))
-			return true, false
-		case isUnapplied:
-			l.waitForLock(r, held)
-			return true, false
+		case isUnapplied, scan.Ts == 0:
+			return held, false
 		case l.isPrimaryUnavailable(txn):
-			return false, true
+			return nil, true
 		default:
 			txn.Leader.timer.ScheduleQuery(txn.CreatedAt + finalizeTimeout)
-			if youngest == nil || txn.CreatedAt > youngest.Txn.CreatedAt {
-				youngest = held
+			// The youngest is usually the last to be decided, so the scan does not start again for each lock.
+			if blocker == nil || txn.CreatedAt > blocker.Txn.CreatedAt {
+				blocker = held
 			}
 		}
 	}
-	if youngest != nil {
-		youngest.Txn.Leader.hasWaitingScan = true
-		l.waitForLock(r, youngest)
-	}
-	return youngest != nil, false
+	return blocker, false
 }
 
-// iterateInsertLocks yields the locks of the puts and adds in passed, except the undecided ones on storedKeys. A worker may take an entry by
-// such a write, and other workers must not wait for it.
-func (l *leader) iterateInsertLocks(passed *wire.KeyRange, storedKeys map[string]bool) iter.Seq[*lock] {
-	return func(yield func(*lock) bool) {
-		for held := range l.locks.IterateRange(passed.GetStart(), passed.GetEnd()) {
-			if held.Mutation.Operation != wire.Operation_DELETE && (held.Txn.Release() != nil || !storedKeys[string(held.Mutation.Key)]) && !yield(held) {
-				return
-			}
-		}
+// waitForOutcome parks r until the leader knows more of blocker, or declines an early scan.
+func (l *leader) waitForOutcome(r request, scan scanQuery, blocker *lock) {
+	if scan.Ts == 0 { // Without a fixed timestamp, a waiting scan could starve.
+		r.Reply(new(wire.Response))
+		return
 	}
+	blocker.Txn.Leader.hasWaitingScan = true
+	l.waitForLock(r, blocker)
+}
+
+// findInsertBlocker is findOutcomeBlocker for the range that a scan has passed before an entry. It
+// ignores deletions and updates: a worker takes an entry by such a write, and other workers must
+// not wait for it.
+func (l *leader) findInsertBlocker(scan scanQuery, passed *wire.KeyRange) *lock {
+	blocker, _ := l.findOutcomeBlocker(scan, l.locks.IterateInserts(passed.GetStart(), passed.GetEnd(), l.store.IsCachedAsLive))
+	return blocker
 }
 
 func (l *leader) isPrimaryUnavailable(txn *preparedTxn) bool {

@@ -34,13 +34,7 @@ func (h *harness) startSkipLockedScan(ts keyspace.Timestamp) *pendingScan {
 
 // lockEntry prewrites entryKey for a transaction whose primary is on the other shard.
 func (h *harness) lockEntry(startTS keyspace.Timestamp, operation wire.Operation) {
-	prewrite := &wire.PrewriteRequest{
-		StartTs: startTS, Primary: []byte(remoteTag), Participants: []uint32{1, 2}, TtlMs: 60_000,
-		Mutations: []*wire.Mutation{{Operation: operation, Key: []byte(entryKey)}},
-	}
-	h.leader.HandleCall(rpc.Call{Request: &wire.Request{Body: &wire.Request_Prewrite{Prewrite: prewrite}}})
-	h.replicate()
-	require.NotNil(h.t, h.leader.locks.GetTxn(startTS))
+	h.prewriteKey(startTS, remoteTag, operation, entryKey)
 }
 
 // newHarnessWithLockedEntry returns a harness whose stored entry is locked for deletion.
