@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 func TestCommitMarkerRevealsOnlyAStaleDirectoryAfterAReboot(t *testing.T) {
@@ -57,6 +58,15 @@ func TestCommitMarkerRevealsOnlyAStaleDirectoryAfterAReboot(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(markerPath, []byte("the slot of the metadata group is damaged"), 0o600))
 	require.False(t, isStaleAfterReboot(config.DataDirectory))
+}
+
+func TestCommitMarkerEndsWithItsLastUsedSlot(t *testing.T) {
+	marker := make(recovery.CommitMarker, markerSlotCount)
+	marker.SetEntry(2, recovery.Position{Term: 1, Index: 5})
+	require.Len(t, encodeCommitMarker(marker, 0), 3*commitMarkerSlotSize)
+
+	marker.SetEntry(2, recovery.Position{})
+	require.Len(t, encodeCommitMarker(marker, 3), 3*commitMarkerSlotSize, "the stored entry must be overwritten")
 }
 
 // readRestartMarker returns the index of the metadata group in the restart marker of the stopped node.

@@ -25,14 +25,14 @@ type legacyMarkerSlot struct {
 
 // importLegacyMarker moves the durable entries of the marker of version 1 at path, if there is one, into the empty slots of
 // marker. A slot that has an entry was written after the upgrade, and so is newer.
-func importLegacyMarker(marker recovery.Marker, path string, groupCount int) error {
+func importLegacyMarker(marker recovery.Marker, path string) error {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	slots := make([]legacyMarkerSlot, groupCount)
+	slots := make([]legacyMarkerSlot, min(len(content)/binary.Size(legacyMarkerSlot{}), len(marker)))
 	if err := binary.Read(bytes.NewReader(content), binary.NativeEndian, slots); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}

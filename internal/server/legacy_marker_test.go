@@ -17,10 +17,8 @@ func TestSingleNodeRefusesStaleCopyAtItsUpgradeFromMarkerVersion1(t *testing.T) 
 	config := createStoppedNode(t, 1)
 	paths, err := filepath.Glob(filepath.Join(config.RuntimeDirectory, "*", "marker-v2-*"))
 	require.NoError(t, err)
-	info, err := os.Stat(paths[0])
-	require.NoError(t, err)
 	require.NoError(t, os.Remove(paths[0]))
-	legacy := make([]byte, info.Size()/64*slotSize)
+	legacy := make([]byte, 2*slotSize) // Those releases store a slot for each group.
 	slot := legacy[slotSize:]
 	binary.NativeEndian.PutUint64(slot, 7) // The second record is complete.
 	binary.NativeEndian.PutUint64(slot[secondRecordOffset+lastEntryOffset:], 9)

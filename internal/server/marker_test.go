@@ -6,6 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/primakv/primakv/internal/clusterversion"
+	"github.com/primakv/primakv/internal/keyspace"
+	"github.com/primakv/primakv/internal/recovery"
 )
 
 func TestMarkerFileIsExclusiveAndOutlastsItsMapping(t *testing.T) {
@@ -19,8 +23,29 @@ func TestMarkerFileIsExclusiveAndOutlastsItsMapping(t *testing.T) {
 
 	second, err := openMarkerFile(directory, "marker", 3)
 	require.NoError(t, err)
-	require.Equal(t, []byte{0, 7, 0}, second.data)
+	require.Equal(t, []byte{0, 7, 0}, second.data[:3])
 	require.NoError(t, second.close())
+}
+
+func TestMarkerFileGetsTheSlotsForSplitsOnlyAtTheFinalization(t *testing.T) {
+	const groupCount, lastGroup = 3, keyspace.MaxShardCount
+	entry := recovery.Position{Term: 2, Index: 9}
+	s := &Server{config: Config{RuntimeDirectory: t.TempDir()}, directory: &dataDirectory{version: int(clusterversion.Latest)}}
+	marker := s.openMarker("cluster", 1, groupCount)
+	marker.SetDurableEntry(1, entry)
+	require.Zero(t, marker.GetDurableEntry(lastGroup))
+	info, err := s.marker.Load().file.Stat()
+	require.NoError(t, err)
+	require.EqualValues(t, groupCount*markerSlotSize, info.Size(), "the previous release clears any other size")
+
+	s.raiseDirectoryVersion(clusterversion.Version6)
+	marker.SetDurableEntry(lastGroup, entry)
+	require.NoError(t, s.marker.Load().close())
+
+	marker = s.openMarker("cluster", 1, groupCount) // As on a copy of the data directory from before the finalization.
+	require.Equal(t, entry, marker.GetDurableEntry(1))
+	require.Equal(t, entry, marker.GetDurableEntry(lastGroup))
+	require.NoError(t, s.marker.Load().close())
 }
 
 func TestMarkerDirectoryThatOthersCanWriteIsRefused(t *testing.T) {

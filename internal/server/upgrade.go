@@ -17,6 +17,9 @@ func (s *Server) newUpgradeConfig() node.UpgradeConfig {
 }
 
 func (s *Server) raiseDirectoryVersion(version clusterversion.Version) {
+	if version >= clusterversion.Version6 {
+		s.extendMarkers()
+	}
 	if int(version) <= s.directory.version {
 		return
 	}

@@ -25,17 +25,17 @@ type formerHost struct {
 }
 
 // openMarker implements node.Config.OpenMarker.
-func (m *machine) openMarker(_ string, _ uint32, groupCount int) recovery.Marker {
+func (m *machine) openMarker(_ string, _ uint32, _ int) recovery.Marker {
 	if m.marker == nil {
-		m.marker = make(recovery.Marker, groupCount)
+		m.marker = make(recovery.Marker, keyspace.MaxShardCount+1)
 	}
 	return m.marker
 }
 
 // openCommitMarker implements node.Config.OpenCommitMarker.
-func (m *machine) openCommitMarker(_ string, _ uint32, groupCount int) recovery.CommitMarker {
+func (m *machine) openCommitMarker(_ string, _ uint32, _ int) recovery.CommitMarker {
 	if m.commitMarker == nil {
-		m.commitMarker = make(recovery.CommitMarker, groupCount)
+		m.commitMarker = make(recovery.CommitMarker, keyspace.MaxShardCount+1)
 	}
 	return m.commitMarker
 }
