@@ -33,3 +33,5 @@ In those, a leader had charged the locks that it follows to a share of its own, 
 
 **Tests.** `TestLocksOfManyKeysStayWithinTheLowerLimitOfAFollower` failed with `the process has used 500 MiB, expected at most 256 MiB`.
 `TestLowerLimitOfAFollowerBoundsTheGrants`, `TestChargedLocksCountTowardTheLowerLimitOfAWaiter`, `TestLeaderKnowsTheLowestLockLimitOfItsFollowers`.
+
+**Removed after the merge.** The limit of the lowest peer is never above that of a group's followers, so only the first fix remains. The last three tests went with the second.
