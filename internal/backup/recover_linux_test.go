@@ -14,6 +14,7 @@ import (
 
 	"github.com/primakv/primakv/internal/admin"
 	"github.com/primakv/primakv/internal/client"
+	"github.com/primakv/primakv/internal/coordinator"
 	"github.com/primakv/primakv/internal/generation"
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/server"
@@ -246,4 +247,24 @@ func TestRunReportsNoTakeoverAfterLossOfItsWholeState(t *testing.T) {
 			require.NotErrorIs(t, err, errSuperseded)
 		})
 	}
+}
+
+func TestRerunAfterARecoveryReplacesExpiriesThatDiffer(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	cluster := startRecoverableCluster(t, "127.0.71.21")
+	restorer, entries := openClient(t, cluster.endpoints), newEntries("restored")
+	file, expected := openEntries(t, entries), map[string]int64{}
+	require.ErrorIs(t, cluster.restoreAcrossRecover(file, restorer, checkEpochsStep, 0), ErrIncomplete)
+	state, err := restorer.GetRestoreState(t.Context())
+	require.NoError(t, err)
+	// These writes stand for keys from before the restore, whose deletion the recovery has lost.
+	require.NoError(t, restorer.Run(t.Context(), coordinator.Options{RestoreLoad: state.LoadStartTs + 1}, func(txn *client.Txn) (err error) {
+		for key, value := range entries {
+			expected[key], err = 0, errors.Join(err, txn.PutWithTTL([]byte(key), []byte(value), time.Hour))
+		}
+		return err
+	}))
+	require.NoError(t, file.Restore(t.Context(), restorer, newOptions(func() {})))
+	require.Equal(t, expected, listExpiries(t, restorer))
 }

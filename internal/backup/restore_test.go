@@ -50,6 +50,10 @@ func openEntries(t *testing.T, entries map[string]string) *File {
 		blocks = append(blocks, newBlock(key, value))
 	}
 	content, _ := encodeBlocks(t, blocks...)
+	return openContent(t, content)
+}
+
+func openContent(t *testing.T, content []byte) *File {
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	file, err := Open(t.Context(), path, func(int) {})

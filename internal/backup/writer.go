@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"io"
 	"sync"
@@ -29,7 +30,7 @@ type writer struct {
 	summary Summary
 }
 
-func newWriter(output io.Writer, snapshotTS keyspace.Timestamp) (*writer, error) {
+func newWriter(output io.Writer, version formatVersion, snapshotTS keyspace.Timestamp) (*writer, error) {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(maxPayloadSize))
 	if err != nil {
 		return nil, err
@@ -37,11 +38,23 @@ func newWriter(output io.Writer, snapshotTS keyspace.Timestamp) (*writer, error)
 	createdAt := time.Now().Unix()
 	w := &writer{
 		compressor: compressor,
-		frames:     frameWriter{output: output},
+		frames:     frameWriter{version: version, output: output},
 		summary:    Summary{SnapshotTS: snapshotTS, CreatedAt: time.Unix(createdAt, 0)},
 	}
 	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, snapshotTS), uint64(createdAt))
-	return w, w.frames.writeFrame(headerFrame, header)
+	if err := w.frames.writeFrame(headerFrame, header); err != nil {
+		return nil, err
+	}
+	return w, w.frames.writeFrame(blockFrame, newIdentityBlock())
+}
+
+// newIdentityBlock returns a skippable zstd frame (RFC 8878, section 3.1.2). Without it, two backups
+// could have the same first frames, and the rerun of a restore from a stream could mix their keys.
+func newIdentityBlock() []byte {
+	const skippableFrameMagic = 0x184D2A50
+	id := rand.Text()
+	frame := binary.LittleEndian.AppendUint32(nil, skippableFrameMagic)
+	return append(binary.LittleEndian.AppendUint32(frame, uint32(len(id))), id...)
 }
 
 func (w *writer) writeBlock(entries block) error {
