@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/router"
 	"github.com/primakv/primakv/internal/wire"
+	"github.com/primakv/primakv/test/knownbug"
 )
 
 // filledConfirmation matches advice that confirms a node in place of the operator.
@@ -74,6 +76,21 @@ func TestRecoverRefusesToLeaveAMajorityThatMayServe(t *testing.T) {
 			require.Equal(t, "new", c.readValue())
 		})
 	}
+}
+
+// The operator has falsely confirmed that the disks of nodes 2 and 3 are destroyed.
+func TestLostMajorityThatReachesNoSurvivorServesNothing(t *testing.T) {
+	c := startClusterWithRetiredMajority(t)
+	c.writeValue("new")
+	c.stopNode(1)
+	c.restartNode(2)
+	c.restartNode(3)
+	c.client = c.newClient()
+	var violation error
+	if c.callLeader(newTimestampRequest()).Error == nil && c.prewriteValue(1, c.getTimestamp(), "lost", 1) == nil {
+		violation = errors.New("nodes 2 and 3 have acknowledged a write after their retirement")
+	}
+	knownbug.Expect(t, violation)
 }
 
 func TestResultNamesTheConfirmationsOnWhichItRests(t *testing.T) {

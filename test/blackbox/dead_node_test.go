@@ -13,7 +13,7 @@ import (
 	"github.com/primakv/primakv"
 )
 
-// The faults in this file follow the first two rows of "Restarts" in docs/operations.md.
+// The faults in this file follow the first two rows of "Restarts" in docs/failures.md.
 
 // commitProbeTimeout bounds one attempt to commit on every shard.
 const commitProbeTimeout = 2 * time.Second
