@@ -77,5 +77,6 @@ in 12 further restores, and its cause is unknown.
 ## Limits
 
 - A restored leader and followers that have received nothing since the snapshot can be a majority. Only clocks show that, as for [a restored follower](bug-restored-follower-elects-a-lagging-leader.md).
+- A [standby follower](standby-followers.md) is such a follower if the original leader ran for less than 12 ms after the snapshot.
 - A follower that restarts forgets the round, but not the entries.
 - Two different entries have the same checksum with a probability of 2^-32.
