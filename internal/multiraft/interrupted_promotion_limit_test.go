@@ -23,7 +23,8 @@ func TestGroupResumesAfterAStopOfAllNodesDuringAPromotion(t *testing.T) {
 	require.NoError(t, restartWithoutNode3())
 
 	c.start(3)
-	c.waitUntil(time.Minute, c.getReplica(c.findLeader(0), 0).isJoint)
+	// The joint configuration may last less than the millisecond between two checks of waitUntil.
+	require.True(t, c.AdvanceUntil(time.Minute, c.getReplica(c.findLeader(0), 0).isJoint))
 	c.crash(3)
 	knownbug.Expect(t, restartWithoutNode3())
 
