@@ -57,3 +57,17 @@ A log is released only after checkpoints that store its content again, and a seg
 | Admit deletions below 16 MiB. | The test would pass, but nothing is freed until the remaining data of every replica fits a checkpoint. A queue cannot get there, because a claim writes the payload again. The deletions would take the space with which the node still decides transactions and serves reads. |
 
 Both together might drain such a directory, so this is no proof that it cannot be done.
+
+## After the merge with smaller tables
+
+[Smaller tables and a smaller base level](compaction-cost.md) changed the results of two tests, but fixed and broke nothing.
+
+| test | what changed | now |
+| --- | --- | --- |
+| Deletions from before the disk filled: the bug no longer showed. | A flushed table overlaps about ten tables of level 0's target size, which now follows the memory limit. At the test's 16 MiB of engine memory, each compaction read at most 16 MiB. | At 1,280 MiB, one reads 40 MiB and does not fit. That is the expected failure, and the small case is a plain test. |
+| Twelve compactions: 135 MB remained, with a limit of 124. | The 80 MiB store now exceeds the base level, so the deletions overlap no table there. Pebble extends a compaction of level 0 up to the next such table, and so joined the deletions to a neighbour that did not fit. | The test has a table of the base level on both sides of each compaction, as it had before. |
+
+**Open.** The second case is a bug that the previous release has too, for any store above its base level: with a base level of 64 MiB it fails `TestReclaimRunsBesideAnAdjacentCompactionThatDoesNotFit` in the same way.
+That threshold was up to 512 MiB, and is now at most 128. Pebble has no option against the extension.
+
+**Wrong guess.** The empty base level was thought to divide the table of deletions. It does, but a store of 58 MiB without that level was reclaimed too.

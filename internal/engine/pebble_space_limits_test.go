@@ -73,14 +73,27 @@ func TestReclaimFitsTheBallastOfADiskThatFillsAfterTheStart(t *testing.T) {
 	}
 }
 
-func TestReclaimFitsTheBallastForDeletionsFromBeforeTheDiskFilled(t *testing.T) {
-	engine, disk := loadLargeDisk(t)
+// reclaimEarlierDeletions deletes one key in deletionInterval, and then fills the disk. It returns
+// an error unless the tables lose 4/5 of the deleted values.
+func reclaimEarlierDeletions(t *testing.T, memoryLimit int64, deletionInterval int) error {
+	engine, disk := loadLargeDiskWithMemory(t, memoryLimit)
 	loadedSize := measureTables(engine)
 	engine.scheduler.isEnabled.Store(false)
-	deleteEvenKeys(engine)
+	writeFlushed(engine, smallDiskKeyCount/deletionInterval, func(batch Batch, index int) {
+		batch.Delete(formatReclaimKey(deletionInterval * index))
+	})
 	limitFreeSpace(t, engine, disk, 28*mebibyte)
 	engine.scheduler.enable()
-	knownbug.Expect(t, waitForReclaim(t, engine, loadedSize/10*6, 1))
+	return waitForReclaim(t, engine, loadedSize-loadedSize/uint64(deletionInterval)/5*4, 1)
+}
+
+// A table of deletions overlaps about ten times the size of a table, which follows the memory limit.
+func TestReclaimFitsTheBallastForEarlierDeletionsOverSmallTables(t *testing.T) {
+	require.NoError(t, reclaimEarlierDeletions(t, minMemoryLimit, 2))
+}
+
+func TestReclaimFitsTheBallastForDeletionsFromBeforeTheDiskFilled(t *testing.T) {
+	knownbug.Expect(t, reclaimEarlierDeletions(t, 1280*mebibyte, 5))
 }
 
 func TestReclaimRunsBesideALevel0CompactionThatDoesNotFit(t *testing.T) {
@@ -108,10 +121,10 @@ func TestReclaimRunsBesideALevel0CompactionThatDoesNotFit(t *testing.T) {
 	require.Eventually(t, func() bool { return engine.config.Volume.GetSpace().FreeBytes > 15*mebibyte }, time.Minute, time.Millisecond)
 }
 
-// reclaimBesideFailingCompactions deletes space 1's keys beside 12 compactions of level 0 that do not fit. It returns
-// an error if these fail three times each before the deletions leave the tables.
-func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64) error {
-	const spaceCount SpaceID = 12
+// reclaimBesideFailingCompactions deletes space 1's keys beside spaceCount compactions of level 0 that do not fit.
+// It returns an error if these fail three times each before the deletions leave the tables. Each of separatorKeys
+// gets a table of the base level in each of those spaces.
+func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64, spaceCount SpaceID, separatorKeys ...string) error {
 	engine, disk := loadLargeDiskWithMemory(t, memoryLimit)
 	writeToSpaces := func(key string, value []byte) {
 		for id := range spaceCount {
@@ -122,7 +135,9 @@ func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64) error {
 		engine.Flush()
 	}
 	// These tables separate the compactions but are no inputs, which Pebble would avoid after a failure.
-	writeToSpaces("separator", nil)
+	for _, key := range separatorKeys {
+		writeToSpaces(key, nil)
+	}
 	require.NoError(t, engine.db.Compact(t.Context(), getSpaceRegion(2).start, getSpaceRegion(1+spaceCount).end, false))
 	engine.scheduler.isEnabled.Store(false)
 	largeValue := make([]byte, 4*mebibyte)
@@ -137,11 +152,16 @@ func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64) error {
 }
 
 func TestReclaimRunsBesideTwelveCompactionsThatDoNotFit(t *testing.T) {
-	require.NoError(t, reclaimBesideFailingCompactions(t, 128*mebibyte))
+	require.NoError(t, reclaimBesideFailingCompactions(t, 128*mebibyte, 12, "before", "separator"))
+}
+
+// Pebble extends a compaction of level 0 up to the next table of the base level, and so over the deletions.
+func TestReclaimRunsBesideAnAdjacentCompactionThatDoesNotFit(t *testing.T) {
+	knownbug.Expect(t, reclaimBesideFailingCompactions(t, 128*mebibyte, 1, "separator"))
 }
 
 func TestReclaimRunsBesideMoreFailingCompactionsThanMayWait(t *testing.T) {
-	knownbug.ExpectRace(t, reclaimBesideFailingCompactions(t, minMemoryLimit))
+	knownbug.ExpectRace(t, reclaimBesideFailingCompactions(t, minMemoryLimit, 12, "before", "separator"))
 }
 
 func TestSuspendedCompactionReleasesTheObsoleteTablesOfAFullDisk(t *testing.T) {

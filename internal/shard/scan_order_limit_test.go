@@ -25,3 +25,16 @@ func TestSkipLockedPageOmitsNoEarlierEntryWhoseHolderHasAborted(t *testing.T) {
 	}
 	knownbug.Expect(t, violation)
 }
+
+// The receiver of the header may not have claimed yet, or may never do so.
+func TestRotationOffersAGroupWhoseHeaderAnotherScanHasReceived(t *testing.T) {
+	h := newHarness(t)
+	h.storeEntry(localTag, 2)
+	h.storeEntry(entryKey, 4)
+	h.startRotationScan(20).requireEntry(t, localTag)
+	var violation error
+	if page := h.startRotationScan(30).response.GetScan(); len(page.Entries) == 0 && !page.HasUnconfirmedReservation {
+		violation = fmt.Errorf("the page is empty, expected the header of the free entry %q", entryKey)
+	}
+	knownbug.Expect(t, violation)
+}
