@@ -14,7 +14,7 @@ import (
 
 func TestBackupFormatFollowsTheClusterVersion(t *testing.T) {
 	slowtest.Require(t) // It also needs the Git history.
-	builder := &Builder{Directory: t.TempDir()}
+	builder := &testBuilder
 	released, err := builder.getExecutable(t.Context(), nodePackage, releasedBuild)
 	require.NoError(t, err)
 	current, err := builder.getExecutable(t.Context(), nodePackage, standardBuild)

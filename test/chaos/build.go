@@ -29,12 +29,15 @@ const (
 	nextVersionBuild buildVariant = "-nextversion"
 	// currentVersionBuild is standardBuild, but never the runner itself, which may be a nextVersionBuild.
 	currentVersionBuild buildVariant = "-current"
-	// releasedBuild is standardBuild at releasedCommit.
+	// releasedBuild is standardBuild at the latest release, and version4Build at the one before.
 	releasedBuild buildVariant = "-released"
+	version4Build buildVariant = "-version4"
 )
 
-// releasedCommit is the latest release.
-const releasedCommit = "c4ec0865faf49cc133908869cea7b6a4e7a707d1"
+var releaseCommits = map[buildVariant]string{
+	releasedBuild: "6de2e5dbf513f64af7f1476278ff6c3441f2c726",
+	version4Build: "c4ec0865faf49cc133908869cea7b6a4e7a707d1",
+}
 
 // Builder provides the executables of any number of runs. It builds each once, from the module of
 // the working directory, unless an existing one is given and the scenario needs no special build.
@@ -60,8 +63,8 @@ func (b *Builder) getExecutable(ctx context.Context, packagePath string, variant
 	arguments := []string{"build", "-o", executable}
 	switch variant {
 	case standardBuild, currentVersionBuild:
-	case releasedBuild:
-		sourceDirectory, err := b.extractRelease(ctx)
+	case releasedBuild, version4Build:
+		sourceDirectory, err := b.extractCommit(ctx, releaseCommits[variant])
 		if err != nil {
 			return "", err
 		}
@@ -85,18 +88,18 @@ func (b *Builder) getExecutable(ctx context.Context, packagePath string, variant
 	return executable, err
 }
 
-// extractRelease returns a directory with the files of releasedCommit, from the repository of the working directory.
-func (b *Builder) extractRelease(ctx context.Context) (string, error) {
+// extractCommit returns a directory with the files of commit, from the repository of the working directory.
+func (b *Builder) extractCommit(ctx context.Context, commit string) (string, error) {
 	root, err := runCommand(ctx, "git", "rev-parse", "--show-toplevel")
 	if err != nil {
 		return "", err
 	}
 	archivePath := filepath.Join(b.Directory, "release.tar")
-	if _, err := runCommand(ctx, "git", "-C", root, "archive", "--prefix=release/", "--output", archivePath, releasedCommit); err != nil {
+	if _, err := runCommand(ctx, "git", "-C", root, "archive", "--prefix="+commit+"/", "--output", archivePath, commit); err != nil {
 		return "", err
 	}
 	_, err = runCommand(ctx, "tar", "-x", "-f", archivePath, "-C", b.Directory)
-	return filepath.Join(b.Directory, "release"), err
+	return filepath.Join(b.Directory, commit), err
 }
 
 func runCommand(ctx context.Context, executable string, arguments ...string) (string, error) {

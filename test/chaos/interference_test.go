@@ -12,7 +12,7 @@ func TestInterferencesViolateNothing(t *testing.T) {
 	if testing.Short() || runtime.GOOS != "linux" {
 		t.Skip("builds and starts node processes, on Linux")
 	}
-	builder := &Builder{Directory: t.TempDir()}
+	builder := &testBuilder
 	for _, name := range ListInterferenceScenarios() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

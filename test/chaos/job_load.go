@@ -22,16 +22,14 @@ type jobLoad struct {
 	workers     errgroup.Group
 	isStopping  atomic.Bool
 	failedCount atomic.Int64
-	// hasReleasedNodes is true while a node of releasedCommit may run.
-	hasReleasedNodes *atomic.Bool
 }
 
-func (r *run) startJobLoad(hasReleasedNodes *atomic.Bool) (*jobLoad, error) {
+func (r *run) startJobLoad() (*jobLoad, error) {
 	queue, err := jobqueue.New(jobqueue.Config{Prefix: r.keyPrefix + "jobs/", LeaseDuration: time.Hour})
 	if err != nil {
 		return nil, err
 	}
-	l := &jobLoad{run: r, queue: queue, hasReleasedNodes: hasReleasedNodes}
+	l := &jobLoad{run: r, queue: queue}
 	for worker := range jobWorkerCount {
 		l.workers.Go(func() error { return l.runWorker(fmt.Sprint("tenant-", worker)) })
 	}
@@ -94,14 +92,12 @@ func (l *jobLoad) commitOnce(body func(context.Context, *primakv.Txn) error) (er
 	attemptCount := 0
 	timeoutErr := l.waitUntil("a queue operation commits", func(ctx context.Context) error {
 		var latest *primakv.Txn
-		hadReleasedNodes := l.hasReleasedNodes.Load()
 		err = l.session.client.Update(ctx, func(txn *primakv.Txn) error {
 			latest, attemptCount = txn, attemptCount+1
 			return body(ctx, txn)
 		})
-		// The reservation of an attempt that has lost its connection lasts until its timeout. A node of
-		// releasedCommit also skips a job whose entry is still locked.
-		if errors.Is(err, jobqueue.ErrEmpty) && (attemptCount > 1 || hadReleasedNodes || l.hasReleasedNodes.Load()) {
+		// The reservation of an attempt that has lost its connection lasts until its timeout.
+		if errors.Is(err, jobqueue.ErrEmpty) && attemptCount > 1 {
 			return err
 		}
 		if err == nil || !isDocumentedFailure(err) {

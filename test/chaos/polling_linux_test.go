@@ -29,7 +29,7 @@ func listAllowedCPUs(t *testing.T, count int) (cpus []string) {
 
 func TestThousandsOfClientsOpenOnTwoCPUs(t *testing.T) {
 	slowtest.Require(t)
-	builder := &Builder{Directory: t.TempDir()}
+	builder := &testBuilder
 	runnerExecutable, err := builder.getExecutable(t.Context(), runnerPackage, standardBuild)
 	require.NoError(t, err)
 	nodeExecutable, err := builder.getExecutable(t.Context(), nodePackage, standardBuild)

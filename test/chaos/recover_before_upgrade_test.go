@@ -14,8 +14,8 @@ import (
 
 func TestRecoverAcceptsALossOnANodeOfTheRelease(t *testing.T) {
 	slowtest.Require(t) // It also needs the Git history.
-	builder := &Builder{Directory: t.TempDir()}
-	releasedExecutable, err := builder.getExecutable(t.Context(), nodePackage, releasedBuild)
+	builder := &testBuilder
+	releasedExecutable, err := builder.getExecutable(t.Context(), nodePackage, version4Build)
 	require.NoError(t, err)
 	executable, err := builder.getExecutable(t.Context(), nodePackage, standardBuild)
 	require.NoError(t, err)

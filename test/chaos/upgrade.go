@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterversion"
@@ -15,7 +14,10 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// The nodes and a second client start as builds of upgradeSource.
+// The nodes and the old clients start as builds of upgradeSource.
+
+// lightRateDivisor gives an old client so small a share of the load that it sends its requests through one node.
+const lightRateDivisor = 10
 
 func init() {
 	for _, name := range []string{"upgrade", "upgrade-contended", "upgrade-crashes"} {
@@ -27,11 +29,11 @@ func init() {
 
 type rollingUpgrade struct {
 	*run
-	hasCrashes       bool
-	usesClosedLoops  bool
-	nextExecutable   string
-	oldClient        *child
-	hasReleasedNodes atomic.Bool
+	hasCrashes      bool
+	usesClosedLoops bool
+	nextExecutable  string
+	oldClients      []*child
+	oldBenchmark    *oldBenchmark // Nil unless usesClosedLoops.
 }
 
 // runUnderLoad upgrades, rolls back, upgrades and finalizes. Without crashes, no queue operation may fail, and no transaction of a closed loop.
@@ -44,14 +46,25 @@ func (u *rollingUpgrade) runUnderLoad() (err error) {
 		// An open loop on contended keys overloads a cluster with slow syncs even without a restart.
 		config.Mix, config.Rate, config.WorkerCount, config.ForbidsFailures = txnMix{Reads: 15, Scans: 8}, 0, 2, true
 	}
-	if u.oldClient, err = u.startChild(childConfig{Workload: &config}); err != nil {
-		return err
+	lightConfig := config
+	lightConfig.Seed, lightConfig.Rate, lightConfig.WorkerCount = u.random.Uint64(), max(u.Rate/lightRateDivisor, 1), 0
+	defer func() { err = errors.Join(err, u.stopOldClients()) }()
+	for _, workload := range []*workloadConfig{&config, &lightConfig} {
+		client, err := u.startChild(childConfig{Workload: workload})
+		if err != nil {
+			return err
+		}
+		u.oldClients = append(u.oldClients, client)
+		if err := client.waitUntilReady(u.ctx); err != nil {
+			return err
+		}
 	}
-	defer u.oldClient.kill()
+	if u.usesClosedLoops {
+		u.oldBenchmark = u.startOldBenchmark()
+	}
 	config.Seed = u.random.Uint64()
 	u.startWorkload(config)
-	u.hasReleasedNodes.Store(upgradeSource == releasedBuild)
-	jobs, err := u.startJobLoad(&u.hasReleasedNodes)
+	jobs, err := u.startJobLoad()
 	if err != nil {
 		return err
 	}
@@ -72,7 +85,9 @@ func (u *rollingUpgrade) runSteps() error {
 		{"refusal", u.checkOldClientBlocksFinalization},
 		{"rollback", func() error { return u.replaceBinaries(u.nodeExecutable) }},
 		{"upgrade", func() error { return u.replaceBinaries(u.nextExecutable) }},
+		{"client_stop", u.stopOldClients},
 		{"finalization", u.finalizeUpgrade},
+		{"client_refusal", u.checkOldClientIsRefused},
 		{"restarts", u.restartFinalizedNodes},
 	} {
 		u.logger.Print("step: ", step.name)
@@ -87,10 +102,6 @@ func (u *rollingUpgrade) runSteps() error {
 
 // replaceBinaries restarts one node at a time. With crashes, the other binary opens a killed directory, and is killed in turn.
 func (u *rollingUpgrade) replaceBinaries(executable string) error {
-	isReleased := upgradeSource == releasedBuild && executable == u.nodeExecutable
-	if isReleased {
-		u.hasReleasedNodes.Store(true)
-	}
 	for _, node := range u.random.Perm(u.NodeCount) {
 		u.cluster.SetExecutable(node, executable)
 		var err error
@@ -103,20 +114,41 @@ func (u *rollingUpgrade) replaceBinaries(executable string) error {
 			return err
 		}
 	}
-	u.hasReleasedNodes.Store(isReleased)
 	return nil
 }
 
 func (u *rollingUpgrade) checkOldClientBlocksFinalization() error {
-	if err := errors.Join(u.oldClient.waitUntilReady(u.ctx), u.waitForUpgrade(func(upgrade *wire.UpgradeStatus) bool {
+	if err := u.waitForUpgrade(func(upgrade *wire.UpgradeStatus) bool {
 		return strings.Contains(upgrade.NextStep, "Go clients")
-	})); err != nil {
+	}); err != nil {
 		return err
 	}
 	if _, err := u.admin.FinalizeUpgrade(u.ctx); err == nil || !strings.Contains(err.Error(), "Go clients") {
 		return fmt.Errorf("expected a refusal because of the old client: %w", err)
 	}
 	return nil
+}
+
+// stopOldClients may be repeated.
+func (u *rollingUpgrade) stopOldClients() (err error) {
+	if u.oldBenchmark != nil {
+		err, u.oldBenchmark = u.oldBenchmark.stop(), nil
+	}
+	for _, client := range u.oldClients {
+		client.kill()
+	}
+	return err
+}
+
+// checkOldClientIsRefused expects an error that names the remedy. The client's own timeout has another text.
+func (u *rollingUpgrade) checkOldClientIsRefused() error {
+	return u.waitUntil("the nodes refuse an old client", func(ctx context.Context) error {
+		output, err := runCommand(ctx, u.nodeExecutable, "get", "key", "--endpoints", strings.Join(u.Endpoints, ","))
+		if result := fmt.Sprint(output, err); !strings.Contains(result, "upgrade this program") {
+			return fmt.Errorf("its result is %q", result)
+		}
+		return nil
+	})
 }
 
 func (u *rollingUpgrade) waitForUpgrade(condition func(*wire.UpgradeStatus) bool) error {
@@ -127,7 +159,6 @@ func (u *rollingUpgrade) waitForUpgrade(condition func(*wire.UpgradeStatus) bool
 
 // finalizeUpgrade, with crashes, kills the metadata leader after the first step of the finalization, and all nodes after the second.
 func (u *rollingUpgrade) finalizeUpgrade() error {
-	u.oldClient.kill()
 	finalized := make(chan error, 1)
 	go func() {
 		finalized <- u.waitUntil("the upgrade is finalized", func(ctx context.Context) error {

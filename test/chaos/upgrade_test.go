@@ -14,7 +14,7 @@ func TestRollingUpgrade(t *testing.T) {
 	if upgradeSource == releasedBuild {
 		slowtest.Require(t) // It also needs the Git history.
 	}
-	builder := &Builder{Directory: t.TempDir()}
+	builder := &testBuilder
 	for _, name := range []string{"upgrade", "upgrade-contended", "upgrade-crashes"} {
 		t.Run(name, func(t *testing.T) {
 			result, err := Run(t.Context(), Options{Scenario: name, Seed: 1, Builder: builder, ShardCount: 4, Rate: 200})
