@@ -1,6 +1,7 @@
 package jobqueue_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,11 +36,7 @@ func TestClaimBatchRemovesTheSecondEntryOfAJob(t *testing.T) {
 	for range jobCount {
 		job := f.enqueue(jobqueue.Job{ReadyAt: epoch})
 		expected = append(expected, job.ID)
-		keys, entry := layout.Keys(f.prefix), layout.Entry(job.Entry())
-		require.NoError(t, f.update(func(txn *primakv.Txn) error {
-			require.NoError(t, txn.Add(keys.AppendCounter(nil, layout.Counter{State: jobqueue.Ready, Tenant: tenant}), 1))
-			return txn.Put(keys.AppendReadyEntry(nil, entry, 0, time.Now().Add(time.Hour)), layout.AppendEntryValue(nil, entry, 0))
-		}))
+		f.addSecondEntry(job)
 	}
 	claimed, err := f.claimBatch(2 * jobCount)
 	require.NoError(t, err)
@@ -48,5 +45,22 @@ func TestClaimBatchRemovesTheSecondEntryOfAJob(t *testing.T) {
 		claimedIDs = append(claimedIDs, result.Job.ID)
 	}
 	require.ElementsMatch(t, expected, claimedIDs)
+	f.requireConsistent(tenant)
+}
+
+func (f fixture) addSecondEntry(job jobqueue.Job) {
+	keys, entry := layout.Keys(f.prefix), layout.Entry(job.Entry())
+	require.NoError(f, f.update(func(txn *primakv.Txn) error {
+		require.NoError(f, txn.Add(keys.AppendCounter(nil, layout.Counter{State: jobqueue.Ready, Tenant: tenant}), 1))
+		return txn.Put(keys.AppendReadyEntry(nil, entry, 0, time.Now().Add(time.Hour)), layout.AppendEntryValue(nil, entry, 0))
+	}))
+}
+
+func TestClaimsOfOneBatchLeaseAJobWithTwoEntriesOnce(t *testing.T) {
+	t.Parallel()
+	f := startQueue(t)
+	f.addSecondEntry(f.enqueue(jobqueue.Job{}))
+	options := jobqueue.ClaimOptions{Tenant: tenant}
+	require.Len(t, slices.Concat(f.claimTogether(options, options)...), 1)
 	f.requireConsistent(tenant)
 }
