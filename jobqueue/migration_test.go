@@ -20,6 +20,9 @@ import (
 // The defaults of testdata/releases/main.go, with which each release has written its backup.
 const releaseJobCount, releaseTenantCount = 600, 20
 
+// releases are the commits of the cluster versions 1 to 5.
+var releases = []string{"e702103", "2bce71a", "4a1791b", "c4ec086", "6de2e5d"}
+
 func (f fixture) restoreRelease(release string) {
 	file, err := backup.Open(f.Context(), "testdata/releases/"+release+".pkv", func(int) {})
 	require.NoError(f, err)
@@ -128,7 +131,7 @@ func TestMigrationOfReleases(t *testing.T) {
 		"interrupted":    testInterruptedMigration,
 		"beside workers": testConcurrentMigrationsBesideWorkers,
 	} {
-		for _, release := range []string{"e702103", "2bce71a", "4a1791b"} {
+		for _, release := range releases {
 			t.Run(name+" "+release, func(t *testing.T) {
 				f := startQueue(t)
 				f.restoreRelease(release)

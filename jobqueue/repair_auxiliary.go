@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/primakv/primakv"
 	"github.com/primakv/primakv/internal/keyspace"
@@ -98,23 +97,32 @@ func (q *Queue) deleteStaleTimers(ctx context.Context, txn Txn, timerKeys [][]by
 	return len(timerKeys), err
 }
 
-// putJobTimers repairs the timers of the first of entryKeys whose jobs fit one batch.
+// putJobTimers repairs the timers of the first of entryKeys whose jobs fit one batch. Unlike
+// readBatch, it leaves an invalid entry as it is.
 func (q *Queue) putJobTimers(ctx context.Context, txn Txn, entryKeys [][]byte) (int, error) {
 	entries, err := q.readEntries(ctx, txn, Ready, entryKeys)
+	if err != nil || len(entries) == 0 {
+		return len(entryKeys), err
+	}
+	entries = entries[:q.countFittingEntries(formatAllTenants(Ready), entries, maxBatchPayloadSize)]
+	var recordKeys [][]byte
+	for _, entry := range entries {
+		recordKeys = q.listRecordKeys(recordKeys, entry)
+	}
+	records, err := txn.BatchGet(ctx, recordKeys)
 	if err != nil {
 		return 0, err
 	}
-	jobs, err := q.readBatch(ctx, txn, formatAllTenants(Ready), entries, time.Now())
-	if err != nil || len(jobs) == 0 {
-		return len(entryKeys), err
-	}
-	timers := map[string][]byte{}
-	for _, indexed := range jobs {
-		if job := indexed.job; !job.Deadline.IsZero() {
-			timers[string(q.keys.Timer(job.Deadline, job.ID))] = indexed.entry.Key
+	jobs, timers := make([]indexedJob, len(entries)), map[string][]byte{}
+	for index, entry := range entries {
+		indexed, defect := checkEntry(entry, records[index:index+1])
+		jobs[index] = indexed
+		if defect == noDefect && !indexed.job.Deadline.IsZero() {
+			timers[string(q.keys.Timer(indexed.job.Deadline, entry.JobID))] = entry.Key
 		}
 	}
-	isLast := func(key []byte) bool { return bytes.Equal(key, jobs[len(jobs)-1].entry.Key) }
+	q.recordPayloadSizes(formatAllTenants(Ready), jobs)
+	isLast := func(key []byte) bool { return bytes.Equal(key, entries[len(entries)-1].Key) }
 	return 1 + slices.IndexFunc(entryKeys, isLast), writeDifferences(ctx, txn, timers)
 }
 
