@@ -11,14 +11,14 @@ import (
 
 func TestExampleProducersExitWhileThePartitionCountIsLocked(t *testing.T) {
 	t.Parallel()
-	for interpreter := range workerScripts {
-		t.Run(interpreter, func(t *testing.T) {
-			skipUnlessInstalled(t, interpreter)
+	for name, program := range listWorkerPrograms() {
+		t.Run(name, func(t *testing.T) {
+			skipUnlessInstalled(t, program.interpreter)
 			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 1})
 			queue := openSharedQueue(t, cluster.Endpoints())
 			queue.enqueueJob(jobqueue.Job{})
 			holder := prepareLockHolder(t, queue.client, "primary", queuePrefix+"{p}"+queueTenant)
-			produced := startExampleWorker(cli.withInput("[]\n[]\n[]\n"), interpreter, "enqueue", cluster.Endpoints()).wait()
+			produced := program.start(cli.withInput("[]\n[]\n[]\n"), "enqueue", cluster.Endpoints()).wait()
 			require.Zero(t, produced.exitCode, produced)
 			require.NoError(t, holder.Rollback(newContext(t)))
 

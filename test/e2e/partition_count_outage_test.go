@@ -71,13 +71,13 @@ func TestWorkersRunJobsWhileThePartitionCountIsUnavailable(t *testing.T) {
 func TestExampleWorkersRunJobsWhileThePartitionCountIsUnavailable(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	for interpreter, script := range workerScripts {
-		t.Run(interpreter, func(t *testing.T) {
+	for name, program := range listWorkerPrograms() {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			skipUnlessInstalled(t, interpreter)
+			skipUnlessInstalled(t, program.interpreter)
 			cluster, cli := startCluster(t, localcluster.Config{NodeCount: 5, ShardCount: 20})
 			tenant, ids := startPartitionCountOutage(t, cluster, 3)
-			cli.withVariable("PYTHONDONTWRITEBYTECODE", "1").startProgram(interpreter, append([]string{script, "run", queuePrefix, tenant}, cluster.Endpoints()...)...)
+			cli.withVariable("PYTHONDONTWRITEBYTECODE", "1").startProgram(program.interpreter, append([]string{program.script, "run", queuePrefix, tenant}, cluster.Endpoints()...)...)
 			queue := openSharedQueue(t, cluster.Endpoints())
 			for _, id := range ids {
 				waitUntil(t, "the job is finished", func() bool { return queue.getJob(id).State == jobqueue.Finished })

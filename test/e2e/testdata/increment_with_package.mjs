@@ -1,5 +1,5 @@
 // Increments the key "counter" by a read and a put, and prints the values that it committed and its attempt count.
-// Usage: node increment.mjs COMMIT_COUNT HOST:PORT...
+// Usage: node increment_with_package.mjs COMMIT_COUNT HOST:PORT...
 import { Client } from "../../../clients/nodejs/src/index.js";
 
 const [commitCount, ...endpoints] = process.argv.slice(2);
