@@ -23,6 +23,6 @@ func TestFullHeapDoesNotReduceTheSmallSharesOfManyStores(t *testing.T) {
 	for storeCount, expected := range map[int64]int64{16: limit / 4, 1024: limit} {
 		budget := NewBudget(limit)
 		budget.storeCount.Store(storeCount)
-		require.Equal(t, expected, budget.getLimit(), "%d stores", storeCount)
+		require.Equal(t, expected, budget.GetLimit(), "%d stores", storeCount)
 	}
 }

@@ -43,6 +43,9 @@ func (b *Budgets) SetDiskLimit(getLimit func() int64) { b.locks.GetDiskLimit = g
 // SetPeerMemoryLimit sets lockbudget.Budget.GetPeerMemoryLimit. It must precede the first use of b.
 func (b *Budgets) SetPeerMemoryLimit(getLimit func() int64) { b.locks.GetPeerMemoryLimit = getLimit }
 
+// GetLockLimit is lockbudget.Budget.GetLimit.
+func (b *Budgets) GetLockLimit() int64 { return b.locks.GetLimit() }
+
 // IsShortOfMemory reports that the leaders on other nodes should refuse large prewrites for the replicas on this one.
 // ignoredSize is a sum of results of Shard.MeasureLockMemory.
 func (b *Budgets) IsShortOfMemory(ignoredSize int64) bool { return b.locks.IsOverfull(ignoredSize) }
