@@ -2,11 +2,21 @@
 // Times are Unix nanoseconds as BigInt, and 0n means none. IDs, tenants and payloads are Buffers.
 import { randomBytes, randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Gateway, OutcomeUnknownError } from "./gateway.mjs";
+import { Gateway, GatewayError, hasCode, OutcomeUnknownError } from "./gateway.mjs";
 import { PassedEntries } from "./passed.mjs";
 import { PeriodicRead } from "./periodic.mjs";
 
+/** @import { Message } from "./gateway.mjs" */
+/**
+ * @typedef {{
+ *   id: Buffer, state: number, attempt: number, maxAttempts: number, uncountedClaims: number,
+ *   readyAt: bigint, deadline: bigint, endedAt: bigint, tenant: Buffer, payload: Buffer,
+ * }} Job
+ * @typedef {{ job: Job, expiry: bigint, token: Buffer, partition: number, entryKey: Buffer }} Lease
+ */
+
 export const State = Object.freeze({ ready: 1, running: 2, finished: 3, dead: 4 });
+/** @type {Record<number, string>} */
 const stateLetters = { [State.ready]: "r", [State.running]: "x", [State.finished]: "f", [State.dead]: "d" };
 const jobVersion = 1;
 const extendedJobVersion = 2;
@@ -31,45 +41,67 @@ const repeatDelayMs = 500;
 /** The lease was revoked or has ended, or has expired during an outage. Only in an outage may the call have taken effect. */
 export class LeaseLostError extends Error {}
 
+/** @param {number} milliseconds */
 const convertToNanoseconds = (milliseconds) => BigInt(Math.round(milliseconds)) * 1_000_000n;
+/** @param {bigint} nanoseconds */
 const convertToMilliseconds = (nanoseconds) => Number(nanoseconds / 1_000_000n);
 const readClock = () => convertToNanoseconds(Date.now());
+/** @param {...(string | Uint8Array | number[])} parts */
 const concatenateBytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+/** @param {Buffer} bytes */
 const encodeBase64 = (bytes) => bytes.toString("base64");
+/** @param {Buffer} id @param {number} partitionCount */
 const selectPartition = (id, partitionCount) => id.readUInt32BE(idSize - 4) % partitionCount;
+/** @param {Buffer} key @param {Buffer} value @param {object} [condition] */
 const buildPut = (key, value, condition) => ({ keyBytes: encodeBase64(key), putBytes: encodeBase64(value), ...condition });
+/** @param {Buffer} key @param {object} [condition] */
 const buildDelete = (key, condition) => ({ keyBytes: encodeBase64(key), delete: true, ...condition });
-const decodeValues = (read) => read.entries.map((entry) => Buffer.from(entry.valueBytes ?? "", "base64")); // An absent key is empty.
+/** @param {Message} read */
+const getEntries = (read) => /** @type {Message[]} */ (read.entries);
+/** @param {Message} read */
+const decodeValues = (read) => getEntries(read).map((entry) => Buffer.from(entry.valueBytes ?? "", "base64")); // An absent key is empty.
+/** @param {Job} job @param {bigint} time */
 const isOverdueAt = (job, time) => job.deadline > 0n && time > job.deadline;
+/** @param {Job} job @param {bigint} time */
 const canRunAt = (job, time) => !isOverdueAt(job, time) && (!job.maxAttempts || job.attempt < job.maxAttempts);
+/** @param {Job} job @param {bigint} claimTime @param {bigint} now */
 const requeueOrExpire = (job, claimTime, now) => ({ ...job, ...(canRunAt(job, claimTime) ? { state: State.ready } : { state: State.dead, endedAt: now }) });
 
+/** @param {number} value */
 function encodeUint32(value) {
   const bytes = Buffer.alloc(4);
   bytes.writeUInt32BE(value);
   return bytes;
 }
 
-/** Returns 0n for 0n, and otherwise the nearest time that Go can represent. */
+/**
+ * Returns 0n for 0n, and otherwise the nearest time that Go can represent.
+ * @param {bigint} time
+ */
 function clampTime(time) {
   const maxTime = 2n ** 63n - 1n;
   if (time < 0n) return 1n;
   return time > maxTime ? maxTime : time;
 }
 
+/** @param {bigint} time */
 function encodeTime(time) {
   const bytes = Buffer.alloc(8);
   bytes.writeBigUInt64BE(time);
   return bytes;
 }
 
+/** @param {Job} job */
 function encodeJob({ state, attempt, maxAttempts, readyAt, deadline, endedAt, tenant, payload, uncountedClaims }) {
   const [version, extension] = uncountedClaims ? [extendedJobVersion, encodeUint32(uncountedClaims)] : [jobVersion, []];
   const fields = [...[attempt, maxAttempts].map(encodeUint32), ...[readyAt, deadline, endedAt].map(encodeTime)];
   return concatenateBytes([version, state], ...fields, encodeUint32(tenant.length), extension, tenant, payload);
 }
 
-/** Returns undefined if value is malformed or of an unknown version. */
+/**
+ * Returns undefined if value is malformed or of an unknown version.
+ * @param {Buffer} id @param {Buffer} value @returns {Job | undefined}
+ */
 function decodeJob(id, value) {
   if (value.length < jobHeaderSize || ![jobVersion, extendedJobVersion].includes(value[0]) || !stateLetters[value[1]]) return undefined;
   const tenantOffset = jobHeaderSize + (value[0] === extendedJobVersion ? 4 : 0);
@@ -89,11 +121,15 @@ function decodeJob(id, value) {
   };
 }
 
+/** @param {Lease} lease */
 function encodeLease({ job, expiry, token }) {
   return concatenateBytes([leaseVersion], encodeUint32(job.attempt + job.uncountedClaims), encodeTime(expiry), token, job.tenant);
 }
 
-/** Keeps the fencing token, attempt + uncountedClaims. A record without space for the latter gets a further attempt. */
+/**
+ * Keeps the fencing token, attempt + uncountedClaims. A record without space for the latter gets a further attempt.
+ * @param {Job} job
+ */
 function uncountAttempt(job) {
   const uncounted = { ...job, attempt: job.attempt - 1, uncountedClaims: job.uncountedClaims + 1 };
   return encodeJob(uncounted).length <= maxValueSize ? uncounted : { ...job, maxAttempts: job.maxAttempts && job.maxAttempts + 1 };
@@ -103,16 +139,21 @@ function uncountAttempt(job) {
  * Recognizes what the maintenance of an earlier version, which writes no revocation list, makes of claimed in its last attempt.
  * A failed attempt ends with a new readyAt, and a release changes attempt or maxAttempts.
  * The claim must have committed, or the same record may be the result of another worker's attempt.
+ * @param {Job} job @param {Job} claimed
  */
 function isExpiredByRevocationOf(job, claimed) {
   return encodeJob(job).equals(encodeJob({ ...claimed, state: State.dead, endedAt: job.endedAt }));
 }
 
-/** Returns whether a new transaction may succeed: after a full disk, or an outcome that has expired or is lost. */
+/**
+ * Returns whether a new transaction may succeed: after a full disk, or an outcome that has expired or is lost.
+ * @param {unknown} error
+ */
 function isTemporary(error) {
-  return error.isDiskFull || error.code === "out_of_range";
+  return error instanceof GatewayError && (error.isDiskFull || error.code === "out_of_range");
 }
 
+/** @param {unknown} error */
 async function pauseOrThrow(error) {
   if (!isTemporary(error)) throw error;
   await sleep(repeatDelayMs);
@@ -132,10 +173,13 @@ export class Queue {
   #isMigrated = false; // The stored count includes the partitions of the first version.
   #guessTime = 0;
   #sequence = 0n;
+  /** @type {Buffer[] | undefined} */
   #unavailableKeys; // Those of the latest passed job, until their shards answer.
   #passedEntries;
+  /** @type {Map<number, Buffer>} */
   #resumeKeys = new Map(); // By partition: the successor of its last passed entry.
 
+  /** @param {Gateway} gateway @param {string} prefix @param {string} tenant @param {number} [leaseMs] */
   constructor(gateway, prefix, tenant, leaseMs = 30_000) {
     if (!tenant || /[{}]/.test(prefix + tenant)) {
       throw new RangeError(`prefix is "${prefix}" and tenant is "${tenant}", expected no braces and a non-empty tenant`);
@@ -148,11 +192,15 @@ export class Queue {
     this.#leaseDuration = convertToNanoseconds(leaseMs);
   }
 
-  /** Stores a ready job with a random ID in partition 0, which every count covers, and returns it. */
+  /**
+   * Stores a ready job with a random ID in partition 0, which every count covers, and returns it.
+   * @param {Buffer} payload
+   * @param {{ readyAt?: bigint, deadline?: bigint, maxAttempts?: number }} [options]
+   */
   async enqueueJob(payload, { readyAt = 0n, deadline = 0n, maxAttempts = 0 } = {}) {
     [readyAt, deadline] = [clampTime(readyAt) || readClock(), clampTime(deadline)];
     const [id, tenant] = [randomBytes(idSize), Buffer.from(this.#tenant)];
-    const job = { id, state: State.ready, attempt: 0, maxAttempts, readyAt, deadline, endedAt: 0n, tenant, payload };
+    const job = { id, state: State.ready, attempt: 0, maxAttempts, uncountedClaims: 0, readyAt, deadline, endedAt: 0n, tenant, payload };
     const record = buildPut(this.#encodeJobKey(id), encodeJob(job), { expectAbsent: true });
     await this.#gateway.commitWrites([record, ...this.#buildInsertion(State.ready, readyAt, id, 0, payload.length)]);
     return job;
@@ -177,7 +225,10 @@ export class Queue {
     }
   }
 
-  /** Sends a heartbeat and updates lease.expiry, or throws LeaseLostError. Await it before any other use of lease. */
+  /**
+   * Sends a heartbeat and updates lease.expiry, or throws LeaseLostError. Await it before any other use of lease.
+   * @param {Lease} lease @param {bigint} [duration]
+   */
   async renewLease(lease, duration = this.#leaseDuration) {
     const { id } = lease.job;
     const expiry = readClock() + duration;
@@ -191,12 +242,18 @@ export class Queue {
     lease.expiry = expiry;
   }
 
-  /** Makes the job finished, or throws LeaseLostError. */
+  /**
+   * Makes the job finished, or throws LeaseLostError.
+   * @param {Lease} lease
+   */
   async completeJob(lease) {
     await this.#endAttempt(lease, (job) => ({ ...job, state: State.finished, endedAt: readClock() }));
   }
 
-  /** Makes the job ready after delayMs, or dead if it cannot run then, or throws LeaseLostError. */
+  /**
+   * Makes the job ready after delayMs, or dead if it cannot run then, or throws LeaseLostError.
+   * @param {Lease} lease @param {number} delayMs
+   */
   async retryJob(lease, delayMs) {
     const now = readClock();
     const readyAt = clampTime(now + convertToNanoseconds(delayMs));
@@ -218,7 +275,7 @@ export class Queue {
     const gateway = this.#backgroundGateway;
     const read = await gateway.runTransaction((txn) => gateway.tryCall("Read", { txn, keys, format: "INTEGER" }));
     if (!read) return false;
-    const [count, marker] = read.entries.map((entry) => Number(entry.integer ?? 0));
+    const [count, marker] = getEntries(read).map((entry) => Number(entry.integer ?? 0));
     this.#partitionCount = Math.max(this.#partitionCount, count);
     this.#isMigrated = discoveredMarkers.includes(marker);
     return true;
@@ -231,13 +288,17 @@ export class Queue {
     if (!this.#unavailableKeys) this.#passedEntries.clearEntries();
   }
 
+  /** @param {number} partition @param {Buffer} entryKey @param {Buffer[]} unavailableKeys */
   #passEntry(partition, entryKey, unavailableKeys) {
     this.#passedEntries.addEntry(entryKey, unavailableKeys);
     this.#resumeKeys.set(partition, concatenateBytes(entryKey, [0]));
     this.#unavailableKeys = unavailableKeys;
   }
 
-  /** Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states. */
+  /**
+   * Returns a key on each shard of the job's records, its counters, and its entries in the indexes of states.
+   * @param {Buffer} id @param {number} partition @param {...number} states
+   */
   #listShardKeys(id, partition, ...states) {
     const prefixes = [this.#formatCounterPrefix(partition), ...states.map((state) => this.#formatIndexPrefix(state, id, partition))];
     return [this.#encodeJobKey(id), this.#encodeLeaseKey(id), ...prefixes.map((prefix) => Buffer.from(prefix))];
@@ -248,21 +309,24 @@ export class Queue {
     if (!(this.#discovery.hasSucceeded && this.#isMigrated)) await this.#discovery.startIfDue();
   }
 
-  /** Raises the partition count, and returns false if a shard is unavailable. */
+  /**
+   * Raises the partition count, and returns false if a shard is unavailable.
+   * @param {string} txn
+   */
   async #scanCounters(txn) {
     const tag = `${this.#prefix}{c`;
     const request = { txn, startBytes: encodeBase64(Buffer.from(`${tag}1`)), end: `${tag}:`, limit: 1000, keysOnly: true, format: "BYTES" };
     for (;;) {
       const scan = await this.#backgroundGateway.tryCall("Scan", request);
       if (!scan) return false;
-      const keys = scan.entries.map((entry) => Buffer.from(entry.keyBytes, "base64"));
+      const keys = getEntries(scan).map((entry) => Buffer.from(entry.keyBytes, "base64"));
       for (const key of keys) {
         const [, digits, tenant] = /^(\d+):(.+)\}[rxfd]$/s.exec(key.toString().slice(tag.length)) ?? [];
         if (tenant === this.#tenant && Number(digits) < maxPartitionCount) this.#partitionCount = Math.max(this.#partitionCount, Number(digits) + 1);
       }
       if (!scan.cursor) return true;
       // Each page has its own snapshot, since a long scan could outlast one.
-      Object.assign(request, { txn: "", startBytes: encodeBase64(concatenateBytes(keys.at(-1), [0])) });
+      Object.assign(request, { txn: "", startBytes: encodeBase64(concatenateBytes(keys[keys.length - 1], [0])) });
     }
   }
 
@@ -291,7 +355,10 @@ export class Queue {
     return { first, count: Math.min(maxCount, watchCount - first), isPartial: maxCount < watchCount };
   }
 
-  /** Returns a Wait request with the current time, which ends when the partition count expires. */
+  /**
+   * Returns a Wait request with the current time, which ends when the partition count expires.
+   * @param {{ first: number, count: number, isPartial: boolean }} watched
+   */
   #buildWait({ first, count, isPartial }) {
     const now = readClock();
     const watches = Array.from({ length: count }, (_, index) => this.#buildWatch(first + index, now));
@@ -299,13 +366,17 @@ export class Queue {
     return { watches, timeoutMs: this.#resumeKeys.size || isPartial ? Math.min(timeoutMs, passedHeadPollMs) : timeoutMs };
   }
 
+  /** @param {number} partition @param {bigint} now */
   #buildWatch(partition, now) {
     // nowNs requires the whole prefix, for which the passed entries would fire.
     if (this.#resumeKeys.has(partition)) return this.#buildDueRange(partition, now);
     return { prefix: this.#formatReadyPrefix(partition), nowNs: String(now) };
   }
 
-  /** Returns the range of the entries that are due at now and follow the passed ones. */
+  /**
+   * Returns the range of the entries that are due at now and follow the passed ones.
+   * @param {number} partition @param {bigint} now
+   */
   #buildDueRange(partition, now) {
     const prefix = Buffer.from(this.#formatReadyPrefix(partition));
     const start = this.#resumeKeys.get(partition) ?? prefix;
@@ -313,7 +384,11 @@ export class Queue {
     return { startBytes: encodeBase64(start), endBytes: encodeBase64(end) };
   }
 
-  /** Returns undefined if no entry is due, or if the first one was invalid, has expired, or needs an unavailable shard. */
+  /**
+   * Returns undefined if no entry is due, or if the first one was invalid, has expired, or needs an unavailable shard.
+   * @param {string} initialTxn @param {number} partition @param {bigint} duration
+   * @returns {Promise<Lease | void>}
+   */
   async #claimJob(initialTxn, partition, duration) {
     // The end of the current millisecond: the scan must include the entry for which a watch has fired.
     const entry = await this.#scanFirstEntry(initialTxn, partition, readClock() + 999_999n);
@@ -341,13 +416,16 @@ export class Queue {
         if (lease) this.#startRelease(lease, { undecidedTxn: txn });
         return this.#passEntry(partition, entry.key, keys);
       }
-      if (error.code === "out_of_range" && lease) this.#startRelease(lease); // The claim may have committed.
+      if (hasCode(error, "out_of_range") && lease) this.#startRelease(lease); // The claim may have committed.
       return pauseOrThrow(error);
     }
     return lease;
   }
 
-  /** Returns lease, or undefined if its job is overdue or the renewal has failed. */
+  /**
+   * Returns lease, or undefined if its job is overdue or the renewal has failed.
+   * @param {Lease} lease @param {bigint} duration @returns {Promise<Lease | void>}
+   */
   async #renewOrRelease(lease, duration) {
     try {
       if (!isOverdueAt(lease.job, readClock())) {
@@ -360,8 +438,12 @@ export class Queue {
     return this.#startRelease(lease, { knownState: "COMMITTED" });
   }
 
-  /** Undoes the claim of lease in the background, through any outage. undecidedTxn is the claim's, if an Abort may tell its state. */
+  /**
+   * Undoes the claim of lease in the background, through any outage. undecidedTxn is the claim's, if an Abort may tell its state.
+   * @param {Lease} lease @param {{ knownState?: string, undecidedTxn?: string }} [options]
+   */
   #startRelease(lease, { knownState, undecidedTxn } = {}) {
+    /** @param {Gateway} gateway */
     const releaseClaim = async (gateway) => {
       const state = undecidedTxn ? await gateway.decideTransaction(undecidedTxn).catch(() => {}) : knownState; // A transaction whose outcome has expired is decided too.
       if (state === "ABORTED") return undefined;
@@ -376,7 +458,10 @@ export class Queue {
     releaseClaim(new Gateway(this.#gateway.endpoints)).catch(console.error);
   }
 
-  /** Is idempotent: it removes lease.token from the lease or from the revocation list. */
+  /**
+   * Is idempotent: it removes lease.token from the lease or from the revocation list.
+   * @param {Gateway} gateway @param {string} txn @param {Lease} lease @param {boolean} isCommitted
+   */
   async #commitRelease(gateway, txn, { job: claimed, token, partition, entryKey }, isCommitted) {
     const [{ id }, now] = [claimed, readClock()];
     const keys = [this.#encodeJobKey(id), this.#encodeLeaseKey(id), this.#encodeRevocationsKey(id)];
@@ -388,6 +473,7 @@ export class Queue {
     const tokenOffset = revocations.indexOf(token);
     const readyKey = stored.readyAt === claimed.readyAt ? entryKey : undefined; // The job keeps its position.
     let job = uncountAttempt(stored);
+    /** @type {Message[]} */
     let mutations;
     if (stored.state === State.running && token.equals(storedLease.subarray(leaseTokenOffset, leaseTokenOffset + tokenSize))) {
       const storedExpiry = storedLease.readBigUInt64BE(leaseExpiryOffset); // A renewal may have committed.
@@ -406,7 +492,10 @@ export class Queue {
     await gateway.commitTransaction({ txn: read.txn, readTokens: [read.readToken], mutations: [buildPut(jobKey, encodeJob(job)), ...mutations] });
   }
 
-  /** Returns { txn, readToken, key, readyAt }, or undefined if no entry is due. */
+  /**
+   * Returns { txn, readToken, key, readyAt }, or undefined if no entry is due.
+   * @param {string} txn @param {number} partition @param {bigint} now
+   */
   async #scanFirstEntry(txn, partition, now) {
     const prefixSize = Buffer.byteLength(this.#formatReadyPrefix(partition));
     const request = { txn, ...this.#buildDueRange(partition, now), limit: 1, skipLocked: true, format: "BYTES" };
@@ -423,7 +512,11 @@ export class Queue {
     }
   }
 
-  /** Returns the lease, if any, and the mutations that accompany the removal of the ready entry. */
+  /**
+   * Returns the lease, if any, and the mutations that accompany the removal of the ready entry.
+   * @param {Buffer} entryKey @param {number} partition @param {Message} record @param {bigint} readyAt
+   * @param {bigint} now @param {bigint} duration @returns {{ lease?: Lease, mutations: Message[] }}
+   */
   #buildClaim(entryKey, partition, record, readyAt, now, duration) {
     const id = entryKey.subarray(-idSize);
     if (record.valueBytes === undefined) return { mutations: [] };
@@ -441,7 +534,10 @@ export class Queue {
     return { lease, mutations: [...records, ...this.#buildInsertion(State.running, lease.expiry, id, partition)] };
   }
 
-  /** Stores endJob(lease.job). The record has a condition too, since the release of an earlier claim changes it under any lease. */
+  /**
+   * Stores endJob(lease.job). The record has a condition too, since the release of an earlier claim changes it under any lease.
+   * @param {Lease} lease @param {(job: Job) => Job} endJob
+   */
   async #endAttempt(lease, endJob) {
     for (;;) {
       const job = endJob(lease.job);
@@ -454,7 +550,11 @@ export class Queue {
     }
   }
 
-  /** Returns false if it has written nothing and the lease may still be held. It has then updated lease.job. */
+  /**
+   * Returns false if it has written nothing and the lease may still be held. It has then updated lease.job.
+   * @param {Lease} lease @param {number} nextState @param {Message[]} mutations
+   * @param {Buffer} [nextPrimary]
+   */
   async #commitUnderLease(lease, nextState, mutations, nextPrimary) {
     const checkRerun = async () => {
       const keys = this.#listShardKeys(lease.job.id, lease.partition, State.running, nextState);
@@ -468,6 +568,7 @@ export class Queue {
       return true;
     } catch (error) {
       if (error instanceof OutcomeUnknownError) throw new LeaseLostError(`the lease has expired while ${error.message}`, { cause: error });
+      if (!(error instanceof GatewayError)) throw error;
       if (error.code !== "failed_precondition" && !isTemporary(error)) throw error; // The latter can hide a failed condition.
       const job = await this.#readLeasedJob(lease, checkRerun);
       const isUnchanged = job && encodeJob(job).equals(encodeJob(lease.job));
@@ -478,7 +579,10 @@ export class Queue {
     }
   }
 
-  /** Returns the stored job, or undefined unless it is running under lease. */
+  /**
+   * Returns the stored job, or undefined unless it is running under lease.
+   * @param {Lease} lease @param {() => Promise<void>} checkRerun
+   */
   async #readLeasedJob(lease, checkRerun) {
     const request = { keysBytes: [this.#encodeJobKey(lease.job.id), this.#encodeLeaseKey(lease.job.id)].map(encodeBase64), format: "BYTES" };
     let read;
@@ -488,7 +592,11 @@ export class Queue {
     return job?.state === State.running && storedLease.equals(encodeLease(lease)) ? job : undefined;
   }
 
-  /** Replaces the entry in the index of state, which is not ready, with that of job, which is not running. A ready job gets readyKey, if set. */
+  /**
+   * Replaces the entry in the index of state, which is not ready, with that of job, which is not running. A ready job gets readyKey, if set.
+   * @param {number} state @param {bigint} time @param {Job} job @param {number} partition
+   * @param {Buffer} [readyKey]
+   */
   #buildMove(state, time, job, partition, readyKey) {
     const [nextTime, nextKey] = job.state === State.ready ? [job.readyAt, readyKey] : [job.endedAt];
     return [
@@ -497,49 +605,66 @@ export class Queue {
     ];
   }
 
+  /**
+   * @param {number} state @param {bigint} time @param {Buffer} id @param {number} partition
+   * @param {number} [payloadSize] @param {Buffer} [entryKey]
+   */
   #buildInsertion(state, time, id, partition, payloadSize = 0, entryKey = undefined) {
     return [this.#buildEntry(state, time, id, partition, payloadSize, entryKey), this.#buildCounterAdd(state, partition, 1)];
   }
 
+  /** @param {number} state @param {Buffer} entryKey @param {number} partition */
   #buildRemoval(state, entryKey, partition) {
     return [buildDelete(entryKey), this.#buildCounterAdd(state, partition, -1)];
   }
 
+  /**
+   * @param {number} state @param {bigint} time @param {Buffer} id @param {number} partition
+   * @param {number} [payloadSize] @param {Buffer} [entryKey]
+   */
   #buildEntry(state, time, id, partition, payloadSize = 0, entryKey = undefined) {
     const isSized = state === State.ready && payloadSize > maxUnsizedPayloadSize;
     const header = isSized ? concatenateBytes("{\x03", encodeUint32(payloadSize)) : "{\x02";
     return buildPut(entryKey ?? this.#encodeEntryKey(state, time, id, partition), concatenateBytes(header, this.#tenant));
   }
 
+  /** @param {number} state @param {number} partition @param {number} delta */
   #buildCounterAdd(state, partition, delta) {
     return { key: this.#formatCounterPrefix(partition) + stateLetters[state], add: delta };
   }
 
+  /** @param {Buffer} id */
   #encodeRevocationsKey(id) {
     return concatenateBytes(`${this.#prefix}}{f${selectPartition(id, sharedPartitionCount)}}`, id);
   }
 
+  /** @param {Buffer} id */
   #encodeJobKey(id) {
     return concatenateBytes(this.#prefix, "j", id);
   }
 
+  /** @param {Buffer} id */
   #encodeLeaseKey(id) {
     return concatenateBytes(this.#prefix, "l", id);
   }
 
+  /** @param {number} partition */
   #formatReadyPrefix(partition) {
     return `${this.#prefix}{r${partition}:${this.#tenant}}`;
   }
 
+  /** @param {number} partition */
   #formatCounterPrefix(partition) {
     return `${this.#prefix}}{c${partition}:${this.#tenant}}`;
   }
 
+  /** @param {number} state @param {Buffer} id @param {number} readyPartition */
   #formatIndexPrefix(state, id, readyPartition) {
     if (state === State.ready) return this.#formatReadyPrefix(readyPartition);
     return `${this.#prefix}{${stateLetters[state]}${selectPartition(id, sharedPartitionCount)}}`;
   }
 
+  /** @param {number} state @param {bigint} time @param {Buffer} id @param {number} readyPartition */
   #encodeEntryKey(state, time, id, readyPartition) {
     const sequence = state === State.ready ? encodeTime(this.#advanceSequence()) : [];
     return concatenateBytes(this.#formatIndexPrefix(state, id, readyPartition), encodeTime(time), sequence, id);

@@ -1,6 +1,8 @@
 // The ready entries that claims skip because a probe of their shards has failed.
 import { Gateway } from "./gateway.mjs";
 
+/** @typedef {{ entryKey: Buffer, shardKeys: Buffer[], delayMs: number, dueTime: number }} PassedEntry */
+
 // The delay before an entry's next probe grows by reprobeFactor with each failure.
 const minReprobeMs = 2000;
 const maxReprobeMs = 60_000;
@@ -10,19 +12,23 @@ const reprobeFactor = 5;
 export class PassedEntries {
   #gateway;
   #getProbeTimeoutMs;
-  #entries = new Map(); // By entry key in base64: { entryKey, shardKeys, delayMs, dueTime }.
+  /** @type {Map<string, PassedEntry>} */
+  #entries = new Map(); // By entry key in base64.
   #isProbing = false;
   #hasRecoveredEntry = false;
 
+  /** @param {Gateway} gateway */
   constructor(gateway) {
     this.#gateway = new Gateway(gateway.endpoints);
     this.#getProbeTimeoutMs = () => gateway.getProbeTimeoutMs();
   }
 
+  /** @param {Buffer} entryKey @param {Buffer[]} shardKeys */
   addEntry(entryKey, shardKeys) {
     this.#entries.set(entryKey.toString("base64"), { entryKey, shardKeys, delayMs: minReprobeMs, dueTime: performance.now() + minReprobeMs });
   }
 
+  /** @param {Buffer} entryKey */
   hasEntry(entryKey) {
     return this.#entries.has(entryKey.toString("base64"));
   }
@@ -63,7 +69,10 @@ export class PassedEntries {
     }
   }
 
-  /** Each failed probe moves #gateway to the next node, so the probes of entryKey first find a node that answers. */
+  /**
+   * Each failed probe moves #gateway to the next node, so the probes of entryKey first find a node that answers.
+   * @param {PassedEntry} entry
+   */
   async #probeEntry({ entryKey, shardKeys }) {
     const timeoutMs = this.#getProbeTimeoutMs();
     for (let attempt = 0; attempt < this.#gateway.endpoints.length; attempt++) {

@@ -12,6 +12,7 @@ export class PeriodicRead {
   dueTime = 0;
   hasSucceeded = false; // False while a call runs.
 
+  /** @param {() => Promise<boolean>} read @param {number} intervalMs */
   constructor(read, intervalMs) {
     this.#read = read;
     this.#intervalMs = intervalMs;

@@ -4,23 +4,30 @@ import { createInterface } from "node:readline";
 import { Gateway } from "./gateway.mjs";
 import { LeaseLostError, Queue } from "./jobqueue.mjs";
 
+/** @import { Job, Lease } from "./jobqueue.mjs" */
+
 const maxAttempts = 3;
 const retryDelayMs = 100;
 
+/** @param {Queue} queue */
 async function enqueueJobs(queue) {
   for await (const line of createInterface({ input: process.stdin })) {
     await queue.enqueueJob(Buffer.from(line), { maxAttempts });
   }
 }
 
-/** The application's work. It must call sendHeartbeat more often than the lease expires. */
+/**
+ * The application's work. It must call sendHeartbeat more often than the lease expires.
+ * @param {Job} job @param {() => Promise<void>} sendHeartbeat
+ */
 async function runJob(job, sendHeartbeat) {
-  for (const line of JSON.parse(job.payload)) {
+  for (const line of JSON.parse(job.payload.toString())) {
     console.log(line);
     await sendHeartbeat();
   }
 }
 
+/** @param {Queue} queue @param {Lease} lease */
 async function runAttempt(queue, lease) {
   const { job } = lease;
   try {
@@ -33,6 +40,7 @@ async function runAttempt(queue, lease) {
   return queue.completeJob(lease);
 }
 
+/** @param {Queue} queue */
 async function runJobs(queue) {
   for (;;) {
     const lease = await queue.waitAndClaim();

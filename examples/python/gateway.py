@@ -6,6 +6,11 @@ import json
 import math
 import random
 import time
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+Message = dict[str, Any]  # A request or a response, or a part of one.
+Result = TypeVar("Result")
 
 CALL_TIMEOUT_SECONDS = 20  # Above the gateway's own limit of 15 s.
 RETRY_DELAY_SECONDS = 0.02
@@ -18,7 +23,7 @@ PROBE_LATENCY_FACTOR = 4
 class GatewayError(Exception):
     """An error response. retry_token is empty unless a Commit was aborted."""
 
-    def __init__(self, code, message, retry_token, is_disk_full=False):
+    def __init__(self, code: str, message: str | None, retry_token: str, is_disk_full: bool = False) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
         self.retry_token = retry_token
@@ -29,39 +34,41 @@ class OutcomeUnknownError(Exception):
     """The shard of a transaction's primary key is unavailable after the commit's deadline. The commit may have taken effect."""
 
 
-def encode_base64(data):
+def encode_base64(data: bytes) -> str:
     return base64.b64encode(data).decode()
 
 
 class Gateway:
     """A connection to one node at a time. Each thread needs its own."""
 
-    def __init__(self, endpoints):
+    def __init__(self, endpoints: list[str]) -> None:
         self.endpoints = endpoints
         self._connections = [http.client.HTTPConnection(endpoint) for endpoint in endpoints]
         random.shuffle(self._connections)
         self._next_txn = ""
-        self._next_txn_expiry = 0
-        self._read_latency = 0
+        self._next_txn_expiry = 0.0
+        self._read_latency = 0.0
 
-    def call_method(self, method, request):
+    def call_method(self, method: str, request: Message) -> Message:
         """Sends request, and repeats it on the next node until one answers."""
-        return self.repeat_call(method, lambda: request)
+        return cast(Message, self.repeat_call(method, lambda: request))  # Only an optional call returns None.
 
-    def try_call(self, method, request):
+    def try_call(self, method: str, request: Message) -> Message | None:
         """Like call_method, but returns None if a node answers "unavailable"."""
         return self.repeat_call(method, lambda: request, is_optional=True)
 
-    def get_probe_timeout(self):
+    def get_probe_timeout(self) -> float:
         return PROBE_TIMEOUT_SECONDS + PROBE_LATENCY_FACTOR * self._read_latency
 
-    def probe_keys(self, keys, timeout=None):
+    def probe_keys(self, keys: list[bytes], timeout: float | None = None) -> bool:
         """Returns whether the shards of keys answer, without waiting seconds for the code "unavailable"."""
         request = {"keysBytes": [encode_base64(key) for key in keys], "format": "BYTES"}
         timeout = timeout or self.get_probe_timeout()
         return bool(self.run_transaction(lambda _: self.repeat_call("Read", lambda: request, is_optional=True, probe_timeout=timeout)))
 
-    def repeat_call(self, method, build_request, is_optional=False, probe_timeout=None):
+    def repeat_call(
+        self, method: str, build_request: Callable[[], Message], is_optional: bool = False, probe_timeout: float | None = None
+    ) -> Message | None:
         """Like call_method, with a new result of build_request() for each attempt. Returns None after probe_timeout."""
         while True:
             body = json.dumps(build_request()).encode()
@@ -74,11 +81,11 @@ class Gateway:
                 response = connection.getresponse()
                 content = response.read()
             except (OSError, http.client.HTTPException) as error:
-                is_unavailable = probe_timeout and isinstance(error, TimeoutError)  # Otherwise the node has failed.
+                is_unavailable = bool(probe_timeout) and isinstance(error, TimeoutError)  # Otherwise the node has failed.
             else:
                 if response.getheader("Content-Type") != "application/json":
                     raise GatewayError("unknown", f"HTTP status {response.status}: {content!r}", "")
-                reply = json.loads(content)
+                reply: Message = json.loads(content)
                 if response.status == http.HTTPStatus.OK:
                     if method in ("Read", "Scan"):
                         self._read_latency = time.monotonic() - start_time
@@ -92,7 +99,7 @@ class Gateway:
             if is_unavailable and is_optional:
                 return None
 
-    def _switch_node(self):
+    def _switch_node(self) -> None:
         """Moves to the next node that answers /healthz, since a call would wait CALL_TIMEOUT_SECONDS for a silent one."""
         self._connections[0].close()
         for _ in range(len(self._connections) + 1):  # If none answers, that is the next node.
@@ -106,7 +113,9 @@ class Gateway:
             except (OSError, http.client.HTTPException):
                 connection.close()
 
-    def run_transaction(self, body, txn="", check_rerun=lambda: None):
+    def run_transaction(
+        self, body: Callable[[str], Result], txn: str = "", check_rerun: Callable[[], None] = lambda: None
+    ) -> Result:
         """Returns body(txn), and reruns it with a new txn while it is aborted, unless check_rerun() raises an exception.
 
         A Read or Scan with an empty txn begins the transaction, which saves the call of Begin.
@@ -120,7 +129,7 @@ class Gateway:
                 check_rerun()
                 txn = self.call_method("Begin", {"retryToken": error.retry_token})["txn"]
 
-    def commit_transaction(self, request, next_primary=b"", deadline=math.inf):
+    def commit_transaction(self, request: Message, next_primary: bytes = b"", deadline: float = math.inf) -> None:
         """Calls Commit. next_primary is a key that the next commit_writes is likely to write.
 
         Raises OutcomeUnknownError if the outcome is unavailable after deadline, in Unix nanoseconds.
@@ -132,14 +141,14 @@ class Gateway:
             self.decide_transaction(request["txn"], deadline)
         self._next_txn = outcome["nextTxn"]
 
-    def decide_transaction(self, txn, deadline=math.inf):
+    def decide_transaction(self, txn: str, deadline: float = math.inf) -> str:
         """Aborts txn unless it has committed, so that a repeated Commit does not wait for an unavailable shard again. Returns the state."""
         try:
             while not self.try_call("Abort", {"txn": txn}):
                 # Abort is also unavailable while a lock remains on another shard, which does not affect the outcome.
                 outcome = self.repeat_call("GetOutcome", lambda: {"txn": txn}, is_optional=True, probe_timeout=self.get_probe_timeout())
                 if outcome and outcome["state"] != "PENDING":
-                    return outcome["state"]
+                    return str(outcome["state"])
                 if time.time_ns() > deadline:
                     raise OutcomeUnknownError(f"the outcome of txn {txn} is unavailable")
             return "ABORTED"
@@ -148,7 +157,9 @@ class Gateway:
                 raise
             return "COMMITTED"
 
-    def commit_writes(self, mutations, next_primary=b"", check_rerun=lambda: None, deadline=math.inf):
+    def commit_writes(
+        self, mutations: list[Message], next_primary: bytes = b"", check_rerun: Callable[[], None] = lambda: None, deadline: float = math.inf
+    ) -> None:
         """Applies mutations exactly once: in one call within 10 s of a commit, otherwise in two."""
         has_next_txn = self._next_txn and time.monotonic() < self._next_txn_expiry
         self.run_transaction(

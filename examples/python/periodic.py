@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections.abc import Callable
 
 WAIT_TIMEOUT_SECONDS = 1
 
@@ -9,14 +10,14 @@ WAIT_TIMEOUT_SECONDS = 1
 class PeriodicRead:
     """Calls read, which returns whether it has succeeded, on a thread of its own. One call runs at a time."""
 
-    def __init__(self, read, interval_seconds):
+    def __init__(self, read: Callable[[], bool], interval_seconds: float) -> None:
         self._read = read
         self._interval_seconds = interval_seconds
-        self._thread = None
+        self._thread: threading.Thread | None = None
         self.due_time = time.monotonic()
         self.has_succeeded = False  # False while a call runs.
 
-    def start_if_due(self):
+    def start_if_due(self) -> bool:
         """Returns whether a call was due. Waits up to WAIT_TIMEOUT_SECONDS for it, unless the previous one has failed."""
         if time.monotonic() < self.due_time:
             return False
@@ -28,5 +29,5 @@ class PeriodicRead:
             self._thread.join(timeout)
         return True
 
-    def _run_read(self):
+    def _run_read(self) -> None:
         self.has_succeeded = self._read()

@@ -3,27 +3,28 @@
 import argparse
 import json
 import sys
+from collections.abc import Callable
 
 from gateway import Gateway
-from jobqueue import LeaseLostError, Queue
+from jobqueue import Job, Lease, LeaseLostError, Queue
 
 MAX_ATTEMPTS = 3
 RETRY_DELAY_SECONDS = 0.1
 
 
-def enqueue_jobs(queue):
+def enqueue_jobs(queue: Queue) -> None:
     for line in sys.stdin.buffer:
         queue.enqueue_job(line.rstrip(b"\r\n"), max_attempts=MAX_ATTEMPTS)
 
 
-def run_job(job, send_heartbeat):
+def run_job(job: Job, send_heartbeat: Callable[[], None]) -> None:
     """The application's work. It must call send_heartbeat more often than the lease expires."""
     for line in json.loads(job.payload):
         print(line, flush=True)
         send_heartbeat()
 
 
-def run_attempt(queue, lease):
+def run_attempt(queue: Queue, lease: Lease) -> None:
     try:
         run_job(lease.job, lambda: queue.renew_lease(lease))
     except LeaseLostError:
@@ -35,7 +36,7 @@ def run_attempt(queue, lease):
         queue.complete_job(lease)
 
 
-def run_jobs(queue):
+def run_jobs(queue: Queue) -> None:
     while True:
         lease = queue.wait_and_claim()
         try:

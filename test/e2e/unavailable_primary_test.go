@@ -113,7 +113,7 @@ func TestExampleWorkersLeaveACommitWhosePrimaryIsUnavailable(t *testing.T) {
 				queue.Queue, err = jobqueue.New(jobqueue.Config{Prefix: queuePrefix, LeaseDuration: time.Hour})
 				require.NoError(t, err)
 				injector := &primaryInjector{t: t, step: step}
-				worker := startExampleWorker(cli, interpreter, "run", injector.startProxies(cluster.Endpoints()))
+				worker := startExampleWorker(cli, interpreter, injector.startProxies(cluster.Endpoints()))
 				waitUntil(t, "the worker waits on a watch", worker.proxy.isClientWaiting)
 				outage := queueOutage{sharedQueue: queue, isAvailable: killMajorityOfAShard(t, cluster, "{p}", "{r0:"+queueTenant+"}", "{c0:"+queueTenant+"}")}
 				primary := "primary"
