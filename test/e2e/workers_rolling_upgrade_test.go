@@ -204,6 +204,7 @@ func TestReleasedExamplesRunEachJobOnceThroughAnUpgrade(t *testing.T) {
 	for interpreter := range workerScripts {
 		repetitions := u.applyVersion6Operations()
 		runWorkers(func() {}, interpreter)
+		u.cli.requireSuccess("queue", "limit", "mail", queueTenant, "--max-running", "10") // The next worker meets headers.
 		for _, result := range u.Apply(newContext(t), u.client, repetitions...) {
 			require.NoError(t, result.Err)
 			require.True(t, result.IsRepeated, "%s must keep the receipts", interpreter)
