@@ -38,7 +38,9 @@ func (c *Client) DelayClose() (closing context.Context, finish func(), err error
 }
 
 // WaitForCloseDelays precedes Close. It returns ErrUnavailable if a delay outlasts closeDelayTimeout.
-func (c *Client) WaitForCloseDelays() error {
+func (c *Client) WaitForCloseDelays() error { return c.waitForCloseDelays(closeDelayTimeout) }
+
+func (c *Client) waitForCloseDelays(timeout time.Duration) error {
 	d := &c.closeDelays
 	d.mutex.Lock()
 	d.startClosing()
@@ -48,8 +50,8 @@ func (c *Client) WaitForCloseDelays() error {
 	select {
 	case <-finished:
 		return nil
-	case <-time.After(closeDelayTimeout):
-		return fmt.Errorf("%w: timeout after %v", coordinator.ErrUnavailable, closeDelayTimeout)
+	case <-time.After(timeout):
+		return fmt.Errorf("%w: timeout after %v", coordinator.ErrUnavailable, timeout)
 	}
 }
 
