@@ -130,6 +130,9 @@ func (c *Cluster) startNode(index int) (*subprocess.Process, error) {
 		"--advertise", endpoints[index],
 		"--join", strings.Join(endpoints[:min(len(endpoints), maxJoinAddresses)], ","),
 	}, c.config.ServerArguments...)
+	if c.config.GetNodeArguments != nil {
+		arguments = append(arguments, c.config.GetNodeArguments(index)...)
+	}
 	command := exec.Command(cmp.Or(c.executables[index], c.config.Executable), arguments...)
 	command.Env = buildEnvironment(len(endpoints))
 	process, err := subprocess.StartWithLog(command, c.LogPath(index))

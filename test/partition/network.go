@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/primakv/primakv/internal/transport"
 	"github.com/primakv/primakv/internal/wire"
@@ -35,6 +36,8 @@ type Network struct {
 	// DiscardRequestsFrom, if set before AddProxy, selects requests too. Such a request is lost, with all
 	// later ones of its connection.
 	DiscardRequestsFrom func(*wire.Request) bool
+	// Delay, if set before AddProxy, is added to each direction of each connection.
+	Delay time.Duration
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -186,7 +189,10 @@ func detectRequest(frames io.Reader, matches func(*wire.Request) bool, isDetecte
 
 // forward copies source to destination. A blocked link also delays the end of the stream.
 func (n *Network) forward(ctx context.Context, link Link, source io.Reader, destination io.Writer) {
-	buffer := make([]byte, 32<<10)
+	if n.Delay > 0 {
+		source = newDelayedReader(ctx, source, n.Delay)
+	}
+	buffer := make([]byte, chunkSize)
 	for {
 		count, readErr := source.Read(buffer)
 		n.waitUntilUnblocked(ctx, link)
