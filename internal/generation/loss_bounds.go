@@ -1,6 +1,8 @@
 package generation
 
 import (
+	"slices"
+
 	"github.com/primakv/primakv/internal/keyspace"
 	"github.com/primakv/primakv/internal/placement"
 	"github.com/primakv/primakv/internal/wire"
@@ -54,4 +56,16 @@ func listCommittedFloors(shards []GroupPlan, unfinished *wire.PendingRecovery) [
 		}
 	}
 	return floors
+}
+
+// mayHaveCopiedLostWrites reports whether a child may hold writes that its parent has lost. The copy
+// of a split has no transaction records, so the audit cannot list those partly applied transactions.
+// A pending split counts too: its child may have logged it, and commit it again during the seal.
+func mayHaveCopiedLostWrites(clusterMap *wire.ClusterMap, report *wire.LossReport) bool {
+	return slices.ContainsFunc(report.Shards, func(loss *wire.ShardLoss) bool {
+		return loss.Shard == clusterMap.Splits.GetPendingParent() ||
+			slices.ContainsFunc(clusterMap.Splits.GetCompleted(), func(split *wire.ShardSplit) bool {
+				return split.Parent == loss.Shard && loss.LostAfterTs < split.Ts
+			})
+	})
 }

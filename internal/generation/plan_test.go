@@ -163,3 +163,35 @@ func TestOnlySurvivorOfAQuorumMustBeTrusted(t *testing.T) {
 	require.True(t, mayLeaveSecondCluster(false, false))
 	require.True(t, mayLeaveSecondCluster(true))
 }
+
+// Node 1 has started generation 1. Node 2, the source of the child, has not.
+func TestBootstrappingChildStaysLosslessAfterAnInterruptedStart(t *testing.T) {
+	previous := placement.CreateMap("test", []*wire.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}, 1)
+	previous.ClusterVersion, previous.Groups = clusterversion.Version6, append(previous.Groups, previous.Groups[1])
+	previous.Splits = &wire.ClusterSplits{PendingParent: 1, IsBootstrapping: true}
+	survivors := []Survivor{{NodeID: 1, ClusterMap: previous}, {NodeID: 2, ClusterMap: previous}}
+	for index := range survivors {
+		for group := range keyspace.GroupID(2 + index) {
+			replica := newLog(uint64(index+1), 1, 1)
+			replica.Group = group
+			survivors[index].Replicas = append(survivors[index].Replicas, replica)
+		}
+	}
+	next := NewPlan(previous, 1, []uint32{3}, survivors).ClusterMap
+	require.Empty(t, next.PendingRecovery.LossyShards)
+	survivors[0].ClusterMap = next
+	require.Empty(t, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards)
+	survivors[1].ClusterMap = next
+	require.Contains(t, NewPlan(next, 2, nil, survivors).ClusterMap.PendingRecovery.LossyShards, keyspace.GroupID(2), "the child may have served")
+}
+
+func TestLossOfAParentBeforeItsSplitMakesTheReportIncomplete(t *testing.T) {
+	clusterMap := &wire.ClusterMap{Splits: &wire.ClusterSplits{Completed: []*wire.ShardSplit{{Parent: 1, Ts: 100}}, PendingParent: 2}}
+	mayHaveCopied := func(shard keyspace.GroupID, lostAfterTS keyspace.Timestamp) bool {
+		return mayHaveCopiedLostWrites(clusterMap, &wire.LossReport{Shards: []*wire.ShardLoss{{Shard: shard, LostAfterTs: lostAfterTS}}})
+	}
+	require.True(t, mayHaveCopied(1, 99))
+	require.False(t, mayHaveCopied(1, 100))
+	require.True(t, mayHaveCopied(2, 200))
+	require.False(t, mayHaveCopied(3, 0))
+}

@@ -92,7 +92,6 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 		return
 	}
 	r.result.Loss = &wire.LossReport{Generation: r.promise.Generation, LastTs: audit.LastTs, PartialTxnCount: audit.PartialTxnCount, PartialTxns: audit.PartialTxns}
-	r.result.Loss.IsIncomplete = audit.IsIncomplete
 	for _, shard := range r.result.LossyShards {
 		loss := &wire.ShardLoss{Shard: shard, IsProven: slices.Contains(audit.StaleShards, shard), LostAfterTs: audit.LostAfterTs[shard-1]}
 		if !r.plan.Groups[shard].HasReadableCopy {
@@ -100,6 +99,7 @@ func (r *Run) handleAudit(audit *wire.AuditReport) {
 		}
 		r.result.Loss.Shards = append(r.result.Loss.Shards, loss)
 	}
+	r.result.Loss.IsIncomplete = audit.IsIncomplete || mayHaveCopiedLostWrites(r.newestMap, r.result.Loss)
 	if r.config.AcceptsDataLoss {
 		if clusterversion.GetActive(r.newestMap) < clusterversion.Version5 {
 			for _, txn := range r.result.Loss.PartialTxns {
