@@ -99,6 +99,7 @@ type recoveryJSON struct {
 	AssumedCurrentNodes        []string `json:"assumed_current_nodes,omitempty"`
 	AssumesEarlierConfirmation bool     `json:"assumes_earlier_confirmation,omitempty"`
 	AssumesDestroyedDisks      bool     `json:"assumes_destroyed_disks,omitempty"`
+	MayLoseAccessChanges       bool     `json:"may_lose_access_changes,omitempty"`
 }
 
 func recoverCluster(ctx context.Context, client *admin.Client, config generation.Config, output io.Writer, asJSON bool) error {
@@ -112,6 +113,7 @@ func recoverCluster(ctx context.Context, client *admin.Client, config generation
 	summary.AssumedCurrentNodes = result.Assumptions.CurrentNodes
 	summary.AssumesEarlierConfirmation = result.Assumptions.HasInheritedConfirmation
 	summary.AssumesDestroyedDisks = result.Assumptions.AreLostDisksDestroyed
+	summary.MayLoseAccessChanges = result.MayLoseAccessChanges
 	for _, node := range result.RetiredNodes {
 		summary.RetiredNodes = append(summary.RetiredNodes, node.Address)
 	}
@@ -170,6 +172,10 @@ func describeRecovery(summary recoveryJSON, loss *wire.LossReport) string {
 		lines = append(lines, describeLosslessResult(summary))
 	}
 	lines = append(lines, describeAssumptions(summary)...)
+	if summary.MayLoseAccessChanges {
+		lines = append(lines, "the latest changes of credentials, quotas and revoked certificates may be lost: "+
+			"check `primakv credential list` and `primakv quota list`, and repeat recent revocations")
+	}
 	if len(summary.UnverifiedShards) > 0 {
 		lines = append(lines, generation.DescribeUnverifiedShards(summary.UnverifiedShards))
 	}

@@ -71,6 +71,9 @@ type Result struct {
 	// release, or the run ends with a VerificationError. They may include the metadata group.
 	UnverifiedShards []keyspace.GroupID
 	Assumptions      Assumptions
+	// MayLoseAccessChanges means that the metadata group may lack its latest changes of credentials,
+	// quotas and revoked certificates.
+	MayLoseAccessChanges bool
 }
 
 // Assumptions are the confirmations on which a Result rests, and which no node could verify.

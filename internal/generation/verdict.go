@@ -37,6 +37,8 @@ func (r *Run) makePlan(generation uint64) (*Plan, error) {
 	if plan.MayLeaveSecondCluster && !r.config.AreLostDisksDestroyed {
 		return nil, &SplitBrainError{UnconfirmedNodes: r.listUnconfirmedNodes(plan)}
 	}
+	r.result.MayLoseAccessChanges = plan.MayLeaveSecondCluster &&
+		clusterversion.GetActive(plan.ClusterMap) >= clusterversion.Version6
 	r.result.Assumptions = Assumptions{
 		CurrentNodes:             r.listDecisiveNodes(r.planWithConfirmation(generation, nil), plan),
 		HasInheritedConfirmation: len(listInheritedShards(r.plannedFromMap)) > 0,

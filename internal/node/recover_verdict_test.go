@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/primakv/primakv/internal/access"
 	"github.com/primakv/primakv/internal/clusterstatus"
 	"github.com/primakv/primakv/internal/clusterversion"
 	"github.com/primakv/primakv/internal/generation"
@@ -89,6 +90,34 @@ func TestLostMajorityThatReachesNoSurvivorServesNothing(t *testing.T) {
 	var violation error
 	if c.callLeader(newTimestampRequest()).Error == nil && c.prewriteValue(1, c.getTimestamp(), "lost", 1) == nil {
 		violation = errors.New("nodes 2 and 3 have acknowledged a write after their retirement")
+	}
+	knownbug.Expect(t, violation)
+}
+
+// Only the lost nodes have the revocation, so the result must at least admit its possible loss.
+func TestRevokedCredentialStaysRevokedAfterTheLossOfTheMetadataGroup(t *testing.T) {
+	c := startCluster(t, 3, 1, Config{})
+	callAccess := func(change *wire.AccessRecord) []*wire.AccessRecord {
+		body := &wire.AdminRequest_Access{Access: &wire.AccessRequest{Change: change}}
+		response := c.callLeader(newAdminRequest(&wire.AdminRequest{Body: body}))
+		require.Nil(t, response.Error)
+		return response.GetAdmin().GetAccess().GetRecords()
+	}
+	scope := &wire.Credential{KeyPrefixes: [][]byte{[]byte("acme/")}}
+	access.GenerateToken(scope)
+	record := &wire.AccessRecord{Name: "acme", Kind: &wire.AccessRecord_Credential{Credential: scope}}
+	callAccess(record)
+	c.scheduler.Advance(time.Second)
+	c.stopNode(1)
+	c.scheduler.Advance(10 * time.Second)
+	callAccess(&wire.AccessRecord{Name: record.Name, Kind: record.Kind, IsDeleted: true})
+	c.stopNode(2)
+	c.stopNode(3)
+	c.restartNode(1)
+	require.True(t, c.recoverWithLoss(2, 3).MayLoseAccessChanges)
+	var violation error
+	if slices.ContainsFunc(callAccess(nil), func(found *wire.AccessRecord) bool { return !found.IsDeleted }) {
+		violation = errors.New(`the revoked credential "acme" is valid again`)
 	}
 	knownbug.Expect(t, violation)
 }
