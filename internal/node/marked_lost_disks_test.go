@@ -11,10 +11,12 @@ import (
 	"github.com/primakv/primakv/internal/recovery"
 )
 
+const markerSlotCount = keyspace.MaxShardCount + 1
+
 // Like TestTwoLostDisksDoNotResumeWithoutTheirWrites, but each node keeps its restart marker, which proves its copy stale.
 func TestTwoLostDisksWithMarkersDoNotResumeWithoutTheirWrites(t *testing.T) {
 	checkTwoMarkedDisks(t, 0, func() Config {
-		markers := map[uint32]recovery.Marker{1: make(recovery.Marker, 2), 2: make(recovery.Marker, 2), 3: make(recovery.Marker, 2)}
+		markers := map[uint32]recovery.Marker{1: make(recovery.Marker, markerSlotCount), 2: make(recovery.Marker, markerSlotCount), 3: make(recovery.Marker, markerSlotCount)}
 		return Config{OpenMarker: func(_ string, nodeID uint32, _ int) recovery.Marker { return markers[nodeID] }}
 	})
 }
@@ -22,7 +24,7 @@ func TestTwoLostDisksWithMarkersDoNotResumeWithoutTheirWrites(t *testing.T) {
 // Each node keeps only its commit marker, which lags by two heartbeats.
 func TestTwoLostDisksDoNotResumeWithoutTheirWritesAfterAReboot(t *testing.T) {
 	checkTwoMarkedDisks(t, 250*time.Millisecond, func() Config {
-		markers := map[uint32]recovery.CommitMarker{1: make(recovery.CommitMarker, 2), 2: make(recovery.CommitMarker, 2), 3: make(recovery.CommitMarker, 2)}
+		markers := map[uint32]recovery.CommitMarker{1: make(recovery.CommitMarker, markerSlotCount), 2: make(recovery.CommitMarker, markerSlotCount), 3: make(recovery.CommitMarker, markerSlotCount)}
 		return Config{OpenCommitMarker: func(_ string, nodeID uint32, _ int) recovery.CommitMarker { return markers[nodeID] }}
 	})
 }

@@ -29,7 +29,7 @@ func TestClusterStartsAfterARestoreUnderThePreviousRelease(t *testing.T) {
 	c.writeValue("old")
 	c.scheduler.Advance(time.Second)
 	copies := map[int]*process{1: c.copyDisk(1), 2: c.copyDisk(2), 3: c.copyDisk(3)}
-	upgradeMarkers := map[uint32]recovery.CommitMarker{1: make(recovery.CommitMarker, 2), 2: make(recovery.CommitMarker, 2), 3: make(recovery.CommitMarker, 2)}
+	upgradeMarkers := map[uint32]recovery.CommitMarker{1: make(recovery.CommitMarker, markerSlotCount), 2: make(recovery.CommitMarker, markerSlotCount), 3: make(recovery.CommitMarker, markerSlotCount)}
 	for range 3 {
 		restartAllNodes(nil, upgradeMarkers)
 		c.waitUntilReady()
