@@ -38,7 +38,7 @@ confirms a replaced one. A planner that counts every disk fails it, and so does 
 ## Cost
 
 The flag is needed whenever a survivor on which the proof rests has restarted or paused, which is the usual reason for a recovery without a lost disk.
-Such a command used to succeed, and now exits with 2 until the flag is added. `status` and the refusal print it.
+Such a command used to succeed, and now exits with 2 until the flag is added. `status` and the refusal printed it, which was [a mistake](bug-status-fills-in-a-confirmation.md).
 
 ## Variants from earlier reviews
 
