@@ -29,6 +29,23 @@ func TestEachHealthProbeCarriesTheMetadataCommit(t *testing.T) {
 	require.InDelta(t, linkCount*tickCount, requestCount, linkCount)
 }
 
+// The running voter campaigns during the hold of the restarted one, so both campaigns continue at its end.
+func TestEndOfThePreVoteHoldSplitsNoVote(t *testing.T) {
+	for seed := range uint64(40) {
+		c := startCluster(t, seed, Timing{}, 3, threeNodes)
+		c.commitsTimeout = 10 * time.Second
+		c.crash(3)
+		c.waitUntilDemoted()
+		c.writeAndWaitForHeartbeats()
+		term := c.getReplica(2, 0).store.Term
+		c.killProcess(1)
+		c.Advance(c.drawDelay(2 * time.Second))
+		c.start(1)
+		c.waitUntil(3*time.Second, func() bool { return c.findLeader(0) != 0 })
+		require.Equal(t, term+1, c.getReplica(2, 0).store.Term, "seed %d", seed)
+	}
+}
+
 type probeObserver struct {
 	rpc.Sender
 	observe func(*wire.RaftMessage)
