@@ -13,7 +13,7 @@ type CommitMarker []atomic.Pointer[Position]
 
 // GetEntry returns the last argument of SetEntry for group, or the zero Position.
 func (m CommitMarker) GetEntry(group keyspace.GroupID) Position {
-	if m != nil {
+	if int(group) < len(m) {
 		if entry := m[group].Load(); entry != nil {
 			return *entry
 		}
