@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -18,6 +19,9 @@ import (
 
 // lightRateDivisor gives an old client so small a share of the load that it sends its requests through one node.
 const lightRateDivisor = 10
+
+// mixedDuration exceeds the time after which a node reacts to a missing report of its peers or of the metadata leader.
+const mixedDuration = 5 * time.Second
 
 func init() {
 	for _, name := range []string{"upgrade", "upgrade-contended", "upgrade-crashes"} {
@@ -81,9 +85,9 @@ func (u *rollingUpgrade) runSteps() error {
 		name string
 		run  func() error
 	}{
-		{"upgrade", func() error { return u.replaceBinaries(u.nextExecutable) }},
+		{"upgrade", func() error { return u.replaceBinariesSlowly(u.nextExecutable) }},
 		{"refusal", u.checkOldClientBlocksFinalization},
-		{"rollback", func() error { return u.replaceBinaries(u.nodeExecutable) }},
+		{"rollback", func() error { return u.replaceBinariesSlowly(u.nodeExecutable) }},
 		{"upgrade", func() error { return u.replaceBinaries(u.nextExecutable) }},
 		{"client_stop", u.stopOldClients},
 		{"finalization", u.finalizeUpgrade},
@@ -100,18 +104,59 @@ func (u *rollingUpgrade) runSteps() error {
 	return nil
 }
 
-// replaceBinaries restarts one node at a time. With crashes, the other binary opens a killed directory, and is killed in turn.
+// replaceBinaries restarts one node at a time.
 func (u *rollingUpgrade) replaceBinaries(executable string) error {
 	for _, node := range u.random.Perm(u.NodeCount) {
-		u.cluster.SetExecutable(node, executable)
-		var err error
-		if u.hasCrashes {
-			err = errors.Join(u.crashNode(node, 0), sleep(u.ctx, drawDuration(u.random, 0, 500*time.Millisecond)), u.crashNode(node, 0))
-		} else {
-			err = u.restartNode(node)
-		}
-		if err := errors.Join(err, u.waitUntilReady(), u.writeToAllShards()); err != nil {
+		if err := u.replaceBinary(node, executable); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// replaceBinariesSlowly, in the scenario with closed loops, keeps each mix of the two releases for mixedDuration, under a
+// metadata leader with the earlier binary. Every node must then be ready, or an operator could not continue.
+func (u *rollingUpgrade) replaceBinariesSlowly(executable string) error {
+	if !u.usesClosedLoops || upgradeSource != releasedBuild {
+		return u.replaceBinaries(executable)
+	}
+	leader := u.findLeader(keyspace.MetadataGroup, 0)
+	for offset := 1; offset < u.NodeCount; offset++ {
+		if err := u.replaceBinary((leader+offset)%u.NodeCount, executable); err != nil {
+			return err
+		}
+		if err := errors.Join(sleep(u.ctx, mixedDuration), u.waitUntil("each node is ready", u.checkReadinessProbes)); err != nil {
+			return err
+		}
+	}
+	return u.replaceBinary(leader, executable)
+}
+
+// replaceBinary restarts node. With crashes, the other binary opens a killed directory, and is killed in turn.
+func (u *rollingUpgrade) replaceBinary(node int, executable string) (err error) {
+	u.cluster.SetExecutable(node, executable)
+	if u.hasCrashes {
+		err = errors.Join(u.crashNode(node, 0), sleep(u.ctx, drawDuration(u.random, 0, 500*time.Millisecond)), u.crashNode(node, 0))
+	} else {
+		err = u.restartNode(node)
+	}
+	return errors.Join(err, u.waitUntilReady(), u.writeToAllShards())
+}
+
+func (u *rollingUpgrade) checkReadinessProbes(ctx context.Context) error {
+	for _, endpoint := range u.Endpoints {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+endpoint+"/readyz", nil)
+		if err != nil {
+			return err
+		}
+		request.Close = true
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s has the status %s", request.URL, response.Status)
 		}
 	}
 	return nil
