@@ -32,7 +32,7 @@ func buildVersion5(t *testing.T) (directory string) {
 	for _, command := range [][]string{
 		{"git", "-C", "../..", "archive", "--output", archivePath, version5Commit},
 		{"tar", "-x", "-f", archivePath, "-C", directory},
-		{"go", "-C", directory, "build", "-buildvcs=false", "-trimpath", "-o", "primakv", "./cmd/primakv"},
+		{"go", "-C", directory, "build", "-buildvcs=false", "-o", "primakv", "./cmd/primakv"},
 	} {
 		output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
