@@ -9,3 +9,11 @@ func (n *Node) GetLoopLoads() []multiraft.LoopLoad {
 	}
 	return nil
 }
+
+// GetLeadershipStats returns the zero value until the node is initialized.
+func (n *Node) GetLeadershipStats() multiraft.LeadershipStats {
+	if host := n.host.Load(); host != nil {
+		return host.GetLeadershipStats()
+	}
+	return multiraft.LeadershipStats{}
+}

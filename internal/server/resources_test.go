@@ -27,3 +27,17 @@ func TestMetricsShowTheLoadOfEachLoop(t *testing.T) {
 	}
 	require.Contains(t, recorder.Body.String(), `primakv_loop_backlog_delay_seconds_total{loop="0"}`)
 }
+
+func TestMetricsShowTheLeaderships(t *testing.T) {
+	server := startServer(t, newConfig(t))
+	initCluster(t, server, 1)
+	recorder := httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodGet, "/metrics", nil)
+	server.network.attached.Load().mux.ServeHTTP(recorder, request)
+	for _, pattern := range []string{
+		`node_slowness [1-9]`, `leadership_transfers_total\{reason="slow_node"\} 0`,
+		`quorum_wait_samples_total\{group="1"\} [1-9]`, `quorum_wait_seconds_total\{group="1"\} `,
+	} {
+		require.Regexp(t, "primakv_"+pattern, recorder.Body.String())
+	}
+}
