@@ -46,7 +46,7 @@ func RunBatch(ctx context.Context, client *primakv.Client, options Options) (Res
 		return Result{}, err
 	}
 	r, start := &batchRun{options: &options, client: client, queue: queue, batches: make([]jobBatch, options.Workers)}, time.Now()
-	result, err := measure(ctx, &options, "batch", start, r.step, newIntervalLogger(&options, start))
+	result, err := measure(ctx, client, &options, "batch", start, r.step, newIntervalLogger(&options, start))
 	result.JobsPerSecond = divide(float64(r.deletedCount.Load()), result.DurationSeconds)
 	result.CompletedJobsPerSecond = result.JobsPerSecond
 	for index := 0; index < len(r.batches) && err == nil; index++ {

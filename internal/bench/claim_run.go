@@ -84,7 +84,7 @@ func (r *claimRun) run(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := measure(ctx, r.options, "claim", start, r.step, newIntervalLogger(r.options, start))
+	result, err := measure(ctx, r.client, r.options, "claim", start, r.step, newIntervalLogger(r.options, start))
 	if err == nil {
 		err = r.verify(ctx, initial, &result)
 	}

@@ -27,7 +27,7 @@ func measureSimulated(t *testing.T, options Options, step stepFunc) (result Resu
 	require.NoError(t, options.normalize())
 	synctest.Test(t, func(t *testing.T) {
 		var err error
-		result, err = measure(t.Context(), &options, "test", time.Now(), step, func(Interval) {})
+		result, err = measure(t.Context(), nil, &options, "test", time.Now(), step, func(Interval) {})
 		require.NoError(t, err)
 	})
 	return result
@@ -111,11 +111,11 @@ func TestStepErrorAndCancellationEndRun(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			options := Options{Rate: rate, Workers: 2, Duration: time.Hour}
 			require.NoError(t, options.normalize())
-			_, err := measure(t.Context(), &options, "test", time.Now(), func(*worker, time.Time) (sample, error) { return sample{}, errFatal }, func(Interval) {})
+			_, err := measure(t.Context(), nil, &options, "test", time.Now(), func(*worker, time.Time) (sample, error) { return sample{}, errFatal }, func(Interval) {})
 			require.ErrorIs(t, err, errFatal)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			result, err := measure(ctx, &options, "test", time.Now(), newSleepingStep(time.Millisecond), func(Interval) {})
+			result, err := measure(ctx, nil, &options, "test", time.Now(), newSleepingStep(time.Millisecond), func(Interval) {})
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			require.Less(t, result.DurationSeconds, 2.0)
 		})
@@ -222,7 +222,7 @@ func BenchmarkGenerator(b *testing.B) {
 	require.NoError(b, err)
 	var stepCount atomic.Int64
 	b.ResetTimer()
-	_, err = measure(b.Context(), run.options, "test", time.Now(), func(w *worker, now time.Time) (sample, error) {
+	_, err = measure(b.Context(), nil, run.options, "test", time.Now(), func(w *worker, now time.Time) (sample, error) {
 		if stepCount.Add(1) > int64(b.N) {
 			return sample{}, errExhausted
 		}

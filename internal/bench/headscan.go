@@ -44,7 +44,7 @@ func RunHeadScan(ctx context.Context, client *primakv.Client, options Options) (
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := measure(ctx, &options, "headscan", start, r.step, newIntervalLogger(&options, start))
+	result, err := measure(ctx, client, &options, "headscan", start, r.step, newIntervalLogger(&options, start))
 	if err == nil {
 		err = r.verify(ctx, &result)
 	}

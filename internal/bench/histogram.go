@@ -46,17 +46,27 @@ func newLatencyHistograms() latencyHistograms {
 
 // intervalCounts accumulates one Interval.
 type intervalCounts struct {
-	latencies            *hdrhistogram.Histogram
-	acknowledged, failed int64
+	latencies    *hdrhistogram.Histogram
+	acknowledged int64
+	failures     map[FailureKind]int64
+}
+
+func newIntervalCounts() intervalCounts {
+	return intervalCounts{latencies: newHistogram(), failures: map[FailureKind]int64{}}
 }
 
 func (c *intervalCounts) summarize(startUnix float64) Interval {
+	var failedCount int64
+	for _, count := range c.failures {
+		failedCount += count
+	}
 	return Interval{
 		StartUnix:       startUnix,
 		TxnPerSecond:    float64(c.acknowledged) / intervalDuration.Seconds(),
 		P50Milliseconds: getMilliseconds(c.latencies, 50),
 		P99Milliseconds: getMilliseconds(c.latencies, 99),
-		Failed:          c.failed,
+		Failed:          failedCount,
+		Failures:        listFailures(c.failures),
 		Histogram:       encodeHistogram(c.latencies),
 	}
 }

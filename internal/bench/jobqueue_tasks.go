@@ -37,6 +37,7 @@ type task struct {
 	endKind   taskKind // The task that follows a taskHeartbeat.
 	// readsRecords selects the operation that reads the job's records, instead of the conditional one.
 	readsRecords bool
+	isRetry      bool // The previous transaction of this task has failed.
 }
 
 // heldAttempt is what a worker keeps of its claim. The payload is a function of the job ID.

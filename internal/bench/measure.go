@@ -2,7 +2,10 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	"github.com/primakv/primakv"
 )
 
 // intervalsPerProgressLine sets the period of the progress lines.
@@ -11,7 +14,9 @@ const intervalsPerProgressLine = 4
 // measurement follows a driver from the start of the warm-up until its workers have returned.
 type measurement struct {
 	options  *Options
+	driver   *driver
 	recorder *recorder
+	sampler  clientSampler
 	report   func(Interval)
 	result   Result
 
@@ -20,11 +25,13 @@ type measurement struct {
 }
 
 // measure runs step from start until the end of Options.Duration or of the work. It passes some of
-// the intervals to report.
-func measure(ctx context.Context, options *Options, workload string, start time.Time, step stepFunc, report func(Interval)) (Result, error) {
+// the intervals to report. client is the one whose statistics the intervals have, or nil.
+func measure(ctx context.Context, client *primakv.Client, options *Options, workload string, start time.Time, step stepFunc, report func(Interval)) (Result, error) {
 	if _, err := ReadCPUUsage(options.PIDFile); err != nil {
 		return Result{}, err
 	}
+	sampler := clientSampler{client: client}
+	sampler.takeSample() // It discards the statistics of the preparation.
 	sleepUntil(ctx, start)
 	// Rebase start on the monotonic clock, so that a clock step distorts no latency.
 	now := time.Now()
@@ -32,7 +39,7 @@ func measure(ctx context.Context, options *Options, workload string, start time.
 	measuredStart := start.Add(options.Warmup)
 	d := &driver{options: options, step: step, recorder: newRecorder(measuredStart, measuredStart.Add(options.Duration))}
 	d.recorder.onLatency = options.OnLatency
-	m := &measurement{options: options, recorder: d.recorder, report: report, intervalStart: start.Truncate(intervalDuration)}
+	m := &measurement{options: options, driver: d, recorder: d.recorder, sampler: sampler, report: report, intervalStart: start.Truncate(intervalDuration)}
 	m.result = Result{
 		Version: resultVersion, Workload: workload, RunID: options.RunID, StartUnix: convertToUnixSeconds(measuredStart),
 		Generators: []int{options.GeneratorIndex}, GeneratorCount: options.GeneratorCount,
@@ -46,6 +53,10 @@ func measure(ctx context.Context, options *Options, workload string, start time.
 		}
 	}()
 	err := m.followDriver(done)
+	for _, extraClient := range options.ExtraClients {
+		reruns, _ := (&clientSampler{client: extraClient}).takeSample()
+		m.result.Reruns = addCounts(m.result.Reruns, reruns)
+	}
 	return m.result, err
 }
 
@@ -77,6 +88,8 @@ func (m *measurement) followDriver(done <-chan error) error {
 
 func (m *measurement) closeInterval() Interval {
 	interval := m.recorder.closeInterval(m.intervalStart)
+	interval.BusyWorkers = m.driver.busyWorkerCount.Load()
+	interval.Reruns, interval.Shards = m.sampler.takeSample()
 	m.result.Series = append(m.result.Series, interval)
 	m.intervalStart = m.intervalStart.Add(intervalDuration)
 	return interval
@@ -101,7 +114,11 @@ func (m *measurement) sampleCPU() CPUUsage {
 // newIntervalLogger returns a report function for measure that writes progress lines.
 func newIntervalLogger(options *Options, start time.Time) func(Interval) {
 	return func(interval Interval) {
-		options.logProgress("%5.0f s %8.0f txn/s   p50 %7.2f ms   p99 %7.2f ms   %d failed",
-			time.Since(start).Seconds(), interval.TxnPerSecond, interval.P50Milliseconds, interval.P99Milliseconds, interval.Failed)
+		mainFailure := ""
+		if len(interval.Failures) > 0 {
+			mainFailure = fmt.Sprintf(" (%d %v)", interval.Failures[0].Count, interval.Failures[0].FailureKind)
+		}
+		options.logProgress("%5.0f s %8.0f txn/s   p50 %7.2f ms   p99 %7.2f ms   %5d busy   %d failed%s", time.Since(start).Seconds(),
+			interval.TxnPerSecond, interval.P50Milliseconds, interval.P99Milliseconds, interval.BusyWorkers, interval.Failed, mainFailure)
 	}
 }

@@ -29,6 +29,7 @@ func Merge(results []Result) (Result, error) {
 		merged.KeysWritten += result.KeysWritten
 		merged.JobsPerSecond += result.JobsPerSecond
 		merged.Failed += result.Failed
+		merged.Failures, merged.Reruns = SumFailures(merged.Failures, result.Failures), addCounts(merged.Reruns, result.Reruns)
 		merged.ClientCores += result.ClientCores
 		merged.ServerCores += result.ServerCores
 		for name, count := range result.Mix {
@@ -83,15 +84,32 @@ func mergeSeries(results []Result) ([]Interval, error) {
 	}
 	var series []Interval
 	for _, startUnix := range slices.Sorted(maps.Keys(intervalsByStart)) {
-		counts := intervalCounts{latencies: newHistogram()}
-		for _, interval := range intervalsByStart[startUnix] {
-			counts.acknowledged += int64(math.Round(interval.TxnPerSecond * intervalDuration.Seconds()))
-			counts.failed += interval.Failed
-			if err := mergeEncodedHistogram(counts.latencies, interval.Histogram); err != nil {
-				return nil, err
-			}
+		merged, err := mergeIntervals(intervalsByStart[startUnix])
+		if err != nil {
+			return nil, err
 		}
-		series = append(series, counts.summarize(startUnix))
+		series = append(series, merged)
 	}
 	return series, nil
+}
+
+// mergeIntervals requires intervals with one start.
+func mergeIntervals(intervals []Interval) (Interval, error) {
+	counts := newIntervalCounts()
+	for _, interval := range intervals {
+		counts.acknowledged += int64(math.Round(interval.TxnPerSecond * intervalDuration.Seconds()))
+		if err := mergeEncodedHistogram(counts.latencies, interval.Histogram); err != nil {
+			return Interval{}, err
+		}
+	}
+	merged := counts.summarize(intervals[0].StartUnix)
+	for _, interval := range intervals {
+		merged.Failed += interval.Failed // The results of earlier releases have no Failures.
+		merged.Failures = append(merged.Failures, interval.Failures...)
+		merged.Reruns = addCounts(merged.Reruns, interval.Reruns)
+		merged.BusyWorkers += interval.BusyWorkers
+		merged.Shards = append(merged.Shards, interval.Shards...)
+	}
+	merged.Failures, merged.Shards = SumFailures(merged.Failures), sumShardStates(merged.Shards)
+	return merged, nil
 }

@@ -51,7 +51,8 @@ type sample struct {
 	operation       operation
 	attemptCount    int
 	isBusiestTenant bool
-	startedAt       time.Time // If it is not zero, the latency starts here instead of at the scheduled time.
+	failure         FailureKind // Of operationFailed.
+	startedAt       time.Time   // If it is not zero, the latency starts here instead of at the scheduled time.
 }
 
 // recorder accumulates samples. Counts cover those that end in [start, end). Latencies also cover
@@ -73,7 +74,7 @@ type recorderStripe struct {
 func newRecorder(start, end time.Time) *recorder {
 	r := &recorder{start: start, end: end}
 	for index := range r.stripes {
-		r.stripes[index].interval.latencies = newHistogram()
+		r.stripes[index].interval = newIntervalCounts()
 		r.stripes[index].latencies = newLatencyHistograms()
 	}
 	return r
@@ -99,7 +100,7 @@ func (r *recorder) record(stripeIndex int, s sample, scheduled, ended time.Time)
 	}
 	recordLatency(stripe.interval.latencies, latency)
 	if s.operation == operationFailed {
-		stripe.interval.failed++
+		stripe.interval.failures[s.failure]++
 	} else {
 		stripe.interval.acknowledged++
 	}
@@ -112,15 +113,18 @@ func (r *recorder) record(stripeIndex int, s sample, scheduled, ended time.Time)
 
 // closeInterval returns the samples since its previous call.
 func (r *recorder) closeInterval(start time.Time) Interval {
-	total := intervalCounts{latencies: newHistogram()}
+	total := newIntervalCounts()
 	for index := range r.stripes {
 		stripe := &r.stripes[index]
 		stripe.mutex.Lock()
 		total.latencies.Merge(stripe.interval.latencies)
 		total.acknowledged += stripe.interval.acknowledged
-		total.failed += stripe.interval.failed
+		for kind, count := range stripe.interval.failures {
+			total.failures[kind] += count
+		}
 		stripe.interval.latencies.Reset()
-		stripe.interval.acknowledged, stripe.interval.failed = 0, 0
+		stripe.interval.acknowledged = 0
+		clear(stripe.interval.failures)
 		stripe.mutex.Unlock()
 	}
 	return total.summarize(convertToUnixSeconds(start))
@@ -146,6 +150,8 @@ func (r *recorder) fillResult(result *Result) {
 	}
 	for _, interval := range result.Series {
 		result.Failed += interval.Failed
+		result.Failures = SumFailures(result.Failures, interval.Failures)
+		result.Reruns = addCounts(result.Reruns, interval.Reruns)
 	}
 	result.summarize(latencies)
 }

@@ -13,7 +13,11 @@ import (
 // resultVersion is the version of the JSON form of Result.
 const resultVersion = 1
 
-// Result is the measurement of a run. Counts and latencies cover the measured time, except Failed.
+// maxPrintedFailureCount bounds the kinds of failures in the text form.
+const maxPrintedFailureCount = 10
+
+// Result is the measurement of a run. Counts and latencies cover the measured time, except
+// Failed, Failures and Reruns, which include the warm-up.
 type Result struct {
 	// Series covers the warm-up too. It is first so that the summary ends the long JSON line.
 	Series     []Interval  `json:"series"`
@@ -50,7 +54,10 @@ type Result struct {
 	ClientCPUPerTxn float64 `json:"client_cpu_us"` // Microseconds.
 	ServerCPUPerTxn float64 `json:"server_cpu_us"`
 
-	Failed           int64    `json:"failed"` // Includes the warm-up.
+	Failures []FailureCount   `json:"failures,omitempty"`
+	Reruns   map[string]int64 `json:"reruns,omitempty"` // The repeated attempts of all clients, by coordinator.Cause.
+
+	Failed           int64    `json:"failed"`
 	Violations       int      `json:"violations"`
 	ViolationDetails []string `json:"violation_details,omitempty"`
 	LocksLeft        int      `json:"locks_left"`
@@ -64,6 +71,12 @@ type Interval struct {
 	P99Milliseconds float64 `json:"p99_ms"`
 	Failed          int64   `json:"failed"`
 	Histogram       string  `json:"histogram,omitempty"`
+
+	Failures    []FailureCount `json:"failures,omitempty"`
+	BusyWorkers int64          `json:"busy_workers"` // Those in a transaction at the end of the interval.
+	// Reruns and Shards omit Options.ExtraClients, whose samples would add to a light client's load.
+	Reruns map[string]int64 `json:"reruns,omitempty"`
+	Shards []ShardState     `json:"shards,omitempty"` // See selectShardStates.
 }
 
 // Histograms holds the latencies in microseconds, in the compressed HdrHistogram encoding.
@@ -109,17 +122,25 @@ func (r Result) WriteText(output io.Writer) error {
 	if r.ServerCores > 0 {
 		fmt.Fprintf(table, "server CPU\t%.0f µs/txn, %.2f cores\n", r.ServerCPUPerTxn, r.ServerCores)
 	}
-	label := "mix"
-	for _, name := range slices.Sorted(maps.Keys(r.Mix)) {
-		fmt.Fprintf(table, "%s\t%s %d\n", label, name, r.Mix[name])
-		label = ""
+	writeCounts(table, "mix", r.Mix)
+	writeCounts(table, "reruns", r.Reruns)
+	fmt.Fprintf(table, "failed\t%d\n", r.Failed)
+	for _, failure := range r.Failures[:min(len(r.Failures), maxPrintedFailureCount)] {
+		fmt.Fprintf(table, "\t%d %v\n", failure.Count, failure.FailureKind)
 	}
-	fmt.Fprintf(table, "failed\t%d\nviolations\t%d\n", r.Failed, r.Violations)
+	fmt.Fprintf(table, "violations\t%d\n", r.Violations)
 	for _, detail := range r.ViolationDetails {
 		fmt.Fprintf(table, "\t%s\n", detail)
 	}
 	fmt.Fprintf(table, "locks left\t%d\n", r.LocksLeft)
 	return table.Flush()
+}
+
+func writeCounts(table io.Writer, label string, counts map[string]int64) {
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(table, "%s\t%s %d\n", label, name, counts[name])
+		label = ""
+	}
 }
 
 // summarize computes the derived fields from the counts, the cores and latencies.

@@ -52,7 +52,7 @@ func RunWakeup(ctx context.Context, client *primakv.Client, options Options) (Re
 		})
 	}
 	start := time.Now()
-	result, err := measure(workerCtx, &options, "wakeup", start, r.step, newIntervalLogger(&options, start))
+	result, err := measure(workerCtx, client, &options, "wakeup", start, r.step, newIntervalLogger(&options, start))
 	// Each call makes one attempt before it waits.
 	result.AttemptsPerTxn = divide(float64(max(0, queue.ClaimAttemptCount()-r.callCount.Load())), float64(r.claimCount.Load()))
 	result.Attempts = int64(result.AttemptsPerTxn * float64(result.Acknowledged))
