@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,8 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// FinalizeUpgrade raises the cluster version to the latest one of this binary, and waits until every group has logged it.
+// FinalizeUpgrade raises the cluster version to the latest one of this binary, and waits until every group has logged it,
+// and every node that answers knows it.
 // It returns the version that the cluster had at the start. It changes nothing while a node is down or lacks that version,
 // or a connected client lacks it. A finalization that has begun continues without the caller.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (previousVersion clusterversion.Version, err error) {
@@ -35,7 +37,8 @@ func (c *Client) FinalizeUpgrade(ctx context.Context) (previousVersion clusterve
 				return max(clusterversion.Base, shard.Report.GetClusterVersion()) < version
 			})
 			if index < 0 {
-				return true, nil
+				err := c.checkNodeMaps(ctx, status, version)
+				return err == nil, err
 			}
 			return false, fmt.Errorf("the cluster has version %d, but no leader of shard %d has confirmed it yet", version, status.Shards[index].Group)
 		case upgrade.PendingVersion == version || isAccepted:
@@ -55,6 +58,22 @@ func (c *Client) FinalizeUpgrade(ctx context.Context) (previousVersion clusterve
 		return false, fmt.Errorf("the finalization of version %d has begun, and continues without this command", version)
 	})
 	return previousVersion, err
+}
+
+// checkNodeMaps returns an error if a node answers with a map from before version. That node would
+// still admit an outdated program, and show it a cluster whose other nodes all run another version.
+func (c *Client) checkNodeMaps(ctx context.Context, status *wire.ClusterStatus, version clusterversion.Version) error {
+	return cmp.Or(runConcurrently(len(status.Nodes), func(index int) error {
+		node := status.Nodes[index]
+		if !node.Live {
+			return nil
+		}
+		clusterMap, err := c.fetchNodeMap(ctx, node.Address)
+		if err == nil && clusterversion.GetActive(clusterMap) < version {
+			return fmt.Errorf("the cluster has version %d, but node %d at %s has yet to learn that", version, node.Id, node.Address)
+		}
+		return nil
+	})...)
 }
 
 // chooseInitialVersion returns the latest version that this binary and all of nodes support.
