@@ -1,6 +1,7 @@
 package server
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,21 +31,40 @@ func TestMarkerFileIsExclusiveAndOutlastsItsMapping(t *testing.T) {
 func TestMarkerFileGetsTheSlotsForSplitsOnlyAtTheFinalization(t *testing.T) {
 	const groupCount, lastGroup = 3, keyspace.MaxShardCount
 	entry := recovery.Position{Term: 2, Index: 9}
-	s := &Server{config: Config{RuntimeDirectory: t.TempDir()}, directory: &dataDirectory{version: int(clusterversion.Latest)}}
+	directory, err := openDataDirectory(t.TempDir())
+	require.NoError(t, err)
+	defer directory.lock.Close()
+	s := &Server{config: Config{RuntimeDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, directory: directory}
+	requireSlotCount := func(expected int) {
+		t.Helper()
+		info, err := s.marker.Load().file.Stat()
+		require.NoError(t, err)
+		require.EqualValues(t, expected*markerSlotSize, info.Size())
+	}
 	marker := s.openMarker("cluster", 1, groupCount)
 	marker.SetDurableEntry(1, entry)
+	requireSlotCount(groupCount) // The previous release clears any other size.
+
+	s.raiseDirectoryVersion(clusterversion.Version6)
+	require.NoError(t, s.marker.Load().close())
+	marker = s.openMarker("cluster", 1, groupCount)
+	s.lowerDirectoryVersion(clusterversion.Version5)
+	requireSlotCount(groupCount)
 	require.Zero(t, marker.GetDurableEntry(lastGroup))
-	info, err := s.marker.Load().file.Stat()
-	require.NoError(t, err)
-	require.EqualValues(t, groupCount*markerSlotSize, info.Size(), "the previous release clears any other size")
 
 	s.raiseDirectoryVersion(clusterversion.Version6)
 	marker.SetDurableEntry(lastGroup, entry)
 	require.NoError(t, s.marker.Load().close())
 
-	marker = s.openMarker("cluster", 1, groupCount) // As on a copy of the data directory from before the finalization.
+	directory.version = int(clusterversion.Version5) // As on a copy from before the finalization.
+	marker = s.openMarker("cluster", 1, groupCount)
 	require.Equal(t, entry, marker.GetDurableEntry(1))
 	require.Equal(t, entry, marker.GetDurableEntry(lastGroup))
+	require.NoError(t, s.marker.Load().close())
+
+	directory.version = int(clusterversion.Version6)
+	s.openMarker("cluster", 2, groupCount) // As after a reboot.
+	requireSlotCount(markerSlotCount)
 	require.NoError(t, s.marker.Load().close())
 }
 

@@ -17,15 +17,14 @@ func (s *Server) newUpgradeConfig() node.UpgradeConfig {
 }
 
 func (s *Server) raiseDirectoryVersion(version clusterversion.Version) {
-	if version >= clusterversion.Version6 {
-		s.extendMarkers()
-	}
 	if int(version) <= s.directory.version {
 		return
 	}
 	if err := s.directory.writeFormatVersion(int(version)); err != nil {
 		s.haltOnFailure(fmt.Errorf("raise the data directory to format version %d: %w", version, err))
 	}
+	s.extendMarker(s.marker.Load())
+	s.extendMarker(s.secondMarker.Load())
 	s.config.Logger.Info("the data directory now refuses earlier releases", "cluster_version", version)
 }
 
@@ -33,6 +32,8 @@ func (s *Server) lowerDirectoryVersion(version clusterversion.Version) {
 	if err := s.directory.writeFormatVersion(int(version)); err != nil {
 		s.haltOnFailure(fmt.Errorf("lower the data directory to format version %d: %w", version, err))
 	}
+	s.shrinkMarker(s.marker.Load())
+	s.shrinkMarker(s.secondMarker.Load())
 	s.config.Logger.Info("the finalization was cancelled, and the data directory admits the previous release again", "cluster_version", version)
 }
 
