@@ -95,8 +95,9 @@ func (s *Server) replaceClusterMarker(path, clusterID string) error {
 	if err != nil {
 		return err
 	}
-	s.clusterMarker.Store(file)
-	return lockFile(file)
+	err = lockFile(file)
+	s.clusterMarker.Store(file) // A stopping node may close it from here on.
+	return err
 }
 
 func (s *Server) closeClusterMarker() error {
