@@ -186,13 +186,22 @@ func (s *simulation) detectRepair() bool {
 	}
 	for index := range clusterMap.Groups {
 		group := keyspace.GroupID(index)
-		if !isRemoved && !s.isReplicaCurrent(m, group) || !s.areEarlierReplicasRemoved(m, group) {
+		if !isRemoved && !s.isReplicaCurrent(m, group) || !s.areEarlierReplicasRemoved(m, group) || s.hasSingleVoter(group, clusterMap.Generation) {
 			return false
 		}
 	}
 	s.logf("the loss of %s is repaired", m.address)
 	s.isRepaired = true
 	return true
+}
+
+// hasSingleVoter reports whether a recovery has restarted group from one replica, as it may the
+// child of a split that has just begun, and no other has been promoted.
+func (s *simulation) hasSingleVoter(group keyspace.GroupID, generation uint64) bool {
+	return generation > 0 && !slices.ContainsFunc(s.listMembers(group), func(member *machine) bool {
+		status := member.findReplicaStatus(group)
+		return keyspace.GetGeneration(status.GetCommitTerm()) == generation && len(status.GetVoterNodeIds()) > 1
+	})
 }
 
 // isReplicaCurrent reports whether m has caught up in group, or is no member and has no replica.
