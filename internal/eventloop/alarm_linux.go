@@ -35,11 +35,13 @@ func NewPreciseTimer(callback func()) Timer {
 	return descriptorTimer{descriptor, file}
 }
 
-func (t descriptorTimer) Reset(delay time.Duration) {
-	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(delay), 1))} // 0 would disarm it.
-	if err := unix.TimerfdSettime(t.descriptor, 0, &expiry, nil); err != nil {
-		panic(fmt.Sprintf("set timerfd %d to %v: %v", t.descriptor, delay, err))
-	}
-}
+func (t descriptorTimer) Reset(delay time.Duration) { setTimerDescriptor(t.descriptor, delay) }
 
 func (t descriptorTimer) Stop() { t.file.Close() }
+
+func setTimerDescriptor(descriptor int, delay time.Duration) {
+	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(delay), 1))} // 0 would disarm it.
+	if err := unix.TimerfdSettime(descriptor, 0, &expiry, nil); err != nil {
+		panic(fmt.Sprintf("set timerfd %d to %v: %v", descriptor, delay, err))
+	}
+}

@@ -12,7 +12,7 @@ import (
 // The runtime's monitor thread sleeps for a minute in an idle process, and preempts nothing until it is woken.
 func TestPreciseTimerPreemptsBackgroundWorkOnOneProcessor(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	runner, results := StartPreciseRunner(), make(chan bool)
+	runner, results := startTestTicker(t).StartRunner(), make(chan bool)
 	defer runner.Stop()
 	var hasTicked atomic.Bool
 	spinUntilTick := func() {

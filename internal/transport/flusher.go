@@ -16,7 +16,7 @@ var ProcessFlusher = new(Flusher)
 // event loop's batch, or of the handling of a frame, are written at its end by the same goroutine:
 // one write per connection, and no thread wake-up.
 //
-// Other messages start a writer goroutine. In both cases a
+// Other messages start a writer goroutine. In both cases a client's
 // connection that lingers waits for a shared timer. See journal/thread-wakeups.md.
 type Flusher struct {
 	// The flusher holds the write tokens of the connections in pending and lingering.

@@ -43,7 +43,7 @@ func (c *connection) reserveSmallFrame(size int) error {
 	var reservation *bufferbudget.Reservation
 	reservation = c.smallFrameBudget.NewReservation(func() { go reservation.Release() }) // A second Release has no effect.
 	c.smallFrameReservation = reservation
-	return reservation.Grow(c.ctx, int64(size))
+	return c.growReservation(reservation, size)
 }
 
 func (c *connection) releaseSmallFrame() {
@@ -63,7 +63,7 @@ func (c *connection) waitForHandler(size int) error {
 		defer receiving.SuspendWatch()()
 	}
 	c.frameReservation = c.handlerBudget.NewReservation(nil)
-	return c.frameReservation.Grow(c.ctx, int64(size))
+	return c.growReservation(c.frameReservation, size)
 }
 
 // releaseAfterHandling takes over the reservation of frame, which the Handler has received.

@@ -21,6 +21,7 @@ func TestClientIsNotReadWhileItsFramesWaitForTheHandler(t *testing.T) {
 	const admittedCount = bufferLimit / handlerBudgetDivisor / frameSize
 	releases := make(chan func(), frameCount)
 	server := NewServer(ServerConfig{
+		Ticker:  startTicker(t),
 		Handler: discardingHandler{}, BufferLimit: bufferLimit,
 		RunAfterFrame: func(_ *wire.Frame, done func()) { releases <- done },
 	})

@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/primakv/primakv/internal/wire"
 )
 
 // pacedLink joins two pacers whose clocks differ, and wrap around during a test.
@@ -74,14 +71,4 @@ func TestIdleConnectionWritesTwiceWithoutLingering(t *testing.T) {
 	p.startLinger(now)
 	require.True(t, p.isLingering(now))
 	require.False(t, p.isLingering(now+p.linger))
-}
-
-func TestOnlyCallsStartALinger(t *testing.T) {
-	var queue sendQueue
-	for _, field := range []protowire.Number{raftMessageField, requestField, raftMessageField} {
-		_, err := queue.add(field, new(wire.Request))
-		require.NoError(t, err)
-		_, hasCalls, _ := queue.take(nil)
-		require.Equal(t, field == requestField, hasCalls)
-	}
 }

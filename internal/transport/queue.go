@@ -59,7 +59,6 @@ type sendQueue struct {
 	queuedBytes int  // In frames and in the backlog.
 	hasToken    bool // The queue holds the write token. Invariant: false if a frame is queued or isClosed.
 	isClosed    bool
-	hasCalls    bool // frames holds more than Raft messages.
 	// pausedGroups holds the groups that have lost an append since the backlog was last within its limit. See admitsAppend.
 	pausedGroups map[uint32]bool
 	// unsentSize is queuedBytes plus the bytes of the frames that are taken and not completely written.
@@ -87,7 +86,7 @@ func (q *sendQueue) add(field protowire.Number, body message) (bool, error) {
 	if ok, err := q.reserve(fieldSize); !ok {
 		return false, err
 	}
-	frames, frameSize := q.selectFrames(getStreamID(field, body), field != raftMessageField)
+	frames, frameSize := q.selectFrames(getStreamID(field, body))
 	if ownFrame != nil {
 		*frames = append(*frames, ownFrame)
 		if ownFrame.isLargeAppend {
@@ -111,7 +110,7 @@ func (q *sendQueue) addFields(fields []byte) (bool, error) {
 	if len(fields) == 0 {
 		id = controlStream
 	}
-	frames, frameSize := q.selectFrames(id, len(fields) > 0)
+	frames, frameSize := q.selectFrames(id)
 	last := getOpenFrame(frames, frameSize-len(fields))
 	last.bytes = updateHeader(append(last.bytes, fields...))
 	return q.takeToken(), nil
@@ -147,11 +146,10 @@ func (q *sendQueue) finishWrite(frame *frameBuffer) {
 }
 
 // selectFrames returns the frames that get a reserved message of the stream id, and the size up to which they are filled.
-func (q *sendQueue) selectFrames(id streamID, isCall bool) (frames *[]*frameBuffer, frameSize int) {
+func (q *sendQueue) selectFrames(id streamID) (frames *[]*frameBuffer, frameSize int) {
 	if id != controlStream && (q.unsentSize.Load() > maxDirectSize || q.backlog.streamsByID[id] != nil) {
 		return &q.backlog.getStream(id).frames, maxFragmentSize
 	}
-	q.hasCalls = q.hasCalls || isCall
 	return &q.frames, targetFrameSize
 }
 
@@ -172,17 +170,16 @@ const (
 	queueClosed // It is also empty.
 )
 
-// take appends the direct frames and one turn of the backlog to frames, and reports whether the former hold a
-// request or a response.
-func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, hasCalls bool, state queueState) {
+// take appends the direct frames and one turn of the backlog to frames.
+func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, state queueState) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	frames, hasCalls = append(frames, q.frames...), q.hasCalls
+	frames = append(frames, q.frames...)
 	for _, frame := range q.frames {
 		q.queuedBytes -= frame.getBodySize()
 	}
 	clear(q.frames)
-	q.frames, q.hasCalls = q.frames[:0], false
+	q.frames = q.frames[:0]
 	if !q.backlog.isEmpty() {
 		next, size := q.backlog.takeNext()
 		frames, q.queuedBytes = append(frames, next), q.queuedBytes-size
@@ -194,7 +191,7 @@ func (q *sendQueue) take(frames []*frameBuffer) (_ []*frameBuffer, hasCalls bool
 	case q.isClosed:
 		state = queueClosed
 	}
-	return frames, hasCalls, state
+	return frames, state
 }
 
 // discard drops the frames of a closed queue.

@@ -33,8 +33,9 @@ func startNodePair(t *testing.T, serverTLS, poolTLS *tls.Config) (lower, higher 
 func startNode(t *testing.T, serverTLS, poolTLS *tls.Config) *testNode {
 	listener := httptest.NewUnstartedServer(nil)
 	n := &testNode{testClient: newTestClient(), address: listener.Listener.Addr().String(), raftMessages: make(chan *wire.RaftMessage, 1)}
-	n.Pool = NewPool(PoolConfig{Name: n.address, TLS: poolTLS, Receiver: n})
-	n.server = NewServer(ServerConfig{Pool: n.Pool, Handler: handlerFunc(func(frame *wire.Frame, responder rpc.Responder) {
+	ticker := startTicker(t)
+	n.Pool = NewPool(PoolConfig{Name: n.address, TLS: poolTLS, Receiver: n, Ticker: ticker})
+	n.server = NewServer(ServerConfig{Pool: n.Pool, Ticker: ticker, Handler: handlerFunc(func(frame *wire.Frame, responder rpc.Responder) {
 		echoKeys(frame, responder)
 		for _, message := range frame.RaftMessages {
 			n.raftMessages <- message

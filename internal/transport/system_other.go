@@ -3,7 +3,6 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"time"
 )
@@ -13,7 +12,3 @@ import (
 func setSendLimits(*net.TCPConn, time.Duration, int) error { return nil }
 
 const supportsDirectSockets = false
-
-func readDescriptor(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
-
-func writeDescriptor(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
