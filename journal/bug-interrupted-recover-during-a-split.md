@@ -18,6 +18,14 @@ The stored lists `source_node_ids` and `committed_floors` were the suspects, and
 For the first, the node could accept a plan with fewer groups. It may then hold a replica of a group that its map lacks, which the rest of the code excludes.
 For the second, a stored flag for an empty child would also cover a source that crashes between its map and its first entry. That needs a second failure, and ends with `--accept-data-loss` and no loss.
 
+With the three fixes, 1,500 seeds of each test pass.
+
+## What remains
+
+If only one survivor has created the child at the freeze, the child restarts with one voter, and accepts no key until it has a second. If that node restarts or loses its disk first,
+the split waits for another `recover`. One of 2,600 random seeds with splits wiped that node, and the simulator now counts a loss as repaired only once each group has two voters.
+Restarting the child on all survivors would need each to replace its replica during the start. That was not built.
+
 ## Wrong guesses
 
 23 of the first 28 failures were different checksums or remaining locks. The test had compared the replicas while its writer still ran.
