@@ -60,7 +60,7 @@ Both together might drain such a directory, so this is no proof that it cannot b
 
 ## After the merge with smaller tables
 
-[Smaller tables and a smaller base level](compaction-cost.md) changed the results of two tests, but fixed and broke nothing.
+[Smaller tables and a smaller base level](compaction-cost.md) changed the results of two tests. They narrowed one bug, and widened another.
 
 | test | what changed | now |
 | --- | --- | --- |
@@ -68,6 +68,7 @@ Both together might drain such a directory, so this is no proof that it cannot b
 | Twelve compactions: 135 MB remained, with a limit of 124. | The 80 MiB store now exceeds the base level, so the deletions overlap no table there. Pebble extends a compaction of level 0 up to the next such table, and so joined the deletions to a neighbour that did not fit. | The test has a table of the base level on both sides of each compaction, as it had before. |
 
 **Open.** The second case is a bug that the previous release has too, for any store above its base level: with a base level of 64 MiB it fails `TestReclaimRunsBesideAnAdjacentCompactionThatDoesNotFit` in the same way.
-That threshold was up to 512 MiB, and is now at most 128. Pebble has no option against the extension.
+That level had up to 512 MiB, and now has 64 to 128, so **this is a regression for the stores in between**: the release passes the former setup of the test, and the merge does not.
+Pebble has no option against the extension, and the former base level would give up the gain of the smaller one for all writes.
 
 **Wrong guess.** The empty base level was thought to divide the table of deletions. It does, but a store of 58 MiB without that level was reclaimed too.

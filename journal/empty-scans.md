@@ -55,6 +55,8 @@ The lock table has a third index, of puts and adds. A query removes those whose 
 | 1,000 | 37.7 | 6.9 |
 
 These are single runs of one leader without a network, and include the test's request and response.
+In `bench jobqueue --tenants 1 --workers 1000` on three nodes and 2 busy CPUs, the search for inserts fell from 2.1 to 3.2% of the servers' CPU time to 0.2%.
+The rate did not show it: 5,477, 4,652 and 5,144 txn/s before, and 4,908, 5,037 and 4,899 after, in alternating runs. The p50 was 53, 52 and 47 ms before, and 63, 55 and 63 after, which was not examined.
 
 **Rejected.** A group behind an undecided insert could lose its turn, instead of delaying the shard's other groups by one query. Only a scan that waits gets an answer from after its own start,
 so that group would starve for as long as a prepared transaction lasts and other groups have entries.
