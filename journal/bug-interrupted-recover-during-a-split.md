@@ -24,6 +24,7 @@ With the three fixes, 1,500 seeds of each test pass.
 
 If only one survivor has created the child at the freeze, the child restarts with one voter, and accepts no key until it has a second. If that node restarts or loses its disk first,
 the split waits for another `recover`. One of 2,600 random seeds with splits wiped that node, and the simulator now counts a loss as repaired only once each group has two voters.
+In one of 2,500 further seeds, 530000618, that replica was damaged, which stalls the split for good (`TestSplitFinishesAfterDamageToTheOnlyReplicaOfItsChild`).
 Restarting the child on all survivors would need each to replace its replica during the start. That was not built.
 
 ## Wrong guesses
