@@ -21,6 +21,9 @@ const (
 	// both together reach maxInterval.
 	baseLimit = maxInterval / 2
 
+	// maxTrialUtilization leaves room for the CPU time that an intervalTrial adds.
+	maxTrialUtilization = 0.5
+
 	// minParallelRate is the requests per second from which input often arrives during a tick.
 	minParallelRate = 1_500
 	// serialOverlapDelay is the overlap delay of a node that has no use for parallel ticks.
@@ -59,6 +62,38 @@ func selectPace(load tickLoad) pace {
 		return pace{}
 	}
 	return pace{overlapDelay: serialOverlapDelay}
+}
+
+// paceController selects the pace of a Ticker from its measurements.
+type paceController struct {
+	load     tickLoad // Of the latest window.
+	meter    loadMeter
+	pressure pressureGauge
+	trial    intervalTrial
+}
+
+func (c *paceController) recordRequests(sender *senderLoad, count int) {
+	c.meter.recordRequests(sender, count)
+	c.trial.requestCount += count
+}
+
+// update returns the pace of a tick that starts now.
+func (c *paceController) update(now time.Time) pace {
+	if load, hasEnded := c.meter.tryEndWindow(now.Sub(clockOrigin)); hasEnded {
+		c.load = load
+		if load.requestRate >= minParallelRate { // The pace of a lower rate does not depend on it.
+			c.load.pressure = c.pressure.getLevel()
+		}
+	}
+	withoutSenders := c.load
+	withoutSenders.senderCount = 0
+	full, reduced := selectPace(c.load), selectPace(withoutSenders)
+	hasRoom := c.trial.isHarmful() || c.pressure.getUtilization() < maxTrialUtilization
+	c.trial.advance(now, full != reduced && hasRoom && c.load.pressure == 0)
+	if c.trial.allowsInterval() || c.load.pressure > 0 {
+		return full
+	}
+	return reduced
 }
 
 // loadMeter measures the tickLoad of consecutive windows.

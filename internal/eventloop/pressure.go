@@ -20,7 +20,8 @@ const (
 type pressureGauge struct {
 	measureUtilization func() float64
 	level              atomic.Int32
-	nextSampleAt       atomic.Int64 // A time.Duration. It is the maximum while a sample is taken.
+	utilization        atomic.Uint64 // The bits of the latest sample.
+	nextSampleAt       atomic.Int64  // A time.Duration. It is the maximum while a sample is taken.
 }
 
 // getLevel returns a level from 0 to maxPressure, and starts the next sample if that is due. It does
@@ -36,7 +37,10 @@ func (g *pressureGauge) getLevel() int {
 	return int(g.level.Load())
 }
 
+func (g *pressureGauge) getUtilization() float64 { return math.Float64frombits(g.utilization.Load()) }
+
 func (g *pressureGauge) recordSample(utilization float64) {
+	g.utilization.Store(math.Float64bits(utilization))
 	switch level := g.level.Load(); {
 	case utilization > highUtilization:
 		g.level.Store(min(level+1, maxPressure))

@@ -43,9 +43,9 @@ type Ticker struct {
 	inputSize int
 	// dueRunnerCount is the number of runners that precede readers.
 	dueRunnerCount int
-	meter          loadMeter
-	pressure       pressureGauge
-	pace           pace
+	selectPace     func(now time.Time) pace // It is controller.update, except in tests.
+	controller     paceController
+	interval       time.Duration
 	nextTickAt     time.Duration
 	pollerState    pollerState
 	isStopping     bool
@@ -70,9 +70,10 @@ func StartTicker(measureUtilization func() float64) (*Ticker, error) {
 	}
 	t := &Ticker{
 		poller: poller, goroutines: workerPool{tasks: make(chan func())},
-		pressure: pressureGauge{measureUtilization: measureUtilization},
-		sockets:  map[int32]*Socket{}, pace: selectPace(tickLoad{}), pollerState: pollerBusy,
+		sockets: map[int32]*Socket{}, pollerState: pollerBusy,
 	}
+	t.controller.pressure.measureUtilization = measureUtilization
+	t.selectPace = t.controller.update
 	t.overlapTimer = NewPreciseTimer(func() {
 		if t.tryBecomePoller() {
 			t.goroutines.start(t.runTicks)
@@ -104,7 +105,7 @@ func (t *Ticker) StartRunner(observers ...BatchObserver) *Runner {
 func (t *Ticker) GetInterval() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.pace.interval
+	return t.interval
 }
 
 // isReading reports whether a tick is reading, and so may add to a batch that it runs afterward.
@@ -194,25 +195,16 @@ func (t *Ticker) beginTick() {
 			socket.handleEvent(event)
 		}
 	}
-	now := time.Since(clockOrigin)
-	if load, hasEnded := t.meter.tryEndWindow(now); hasEnded {
-		t.updatePace(load)
-	}
-	t.nextTickAt = now + t.pace.interval
-	if t.pace.overlapDelay == 0 {
+	now := time.Now()
+	pace := t.selectPace(now)
+	t.interval = pace.interval
+	t.nextTickAt = now.Sub(clockOrigin) + pace.interval
+	if pace.overlapDelay == 0 {
 		t.goroutines.start(t.runTicks)
 	} else {
 		t.pollerState = pollerAbsent
-		t.overlapTimer.Reset(t.pace.overlapDelay)
+		t.overlapTimer.Reset(pace.overlapDelay)
 	}
-}
-
-// updatePace requires t.mutex.
-func (t *Ticker) updatePace(load tickLoad) {
-	if load.requestRate >= minParallelRate { // The pace of a lower rate does not depend on it.
-		load.pressure = t.pressure.getLevel()
-	}
-	t.pace = selectPace(load)
 }
 
 // runTasks returns once no task is queued.

@@ -29,7 +29,7 @@ func startPacedTicker(t *testing.T, fixed pace) *Ticker {
 	ticker := startTestTicker(t)
 	ticker.mutex.Lock()
 	defer ticker.mutex.Unlock()
-	ticker.pace, ticker.meter.windowStart = fixed, never
+	ticker.selectPace = func(time.Time) pace { return fixed }
 	return ticker
 }
 
