@@ -22,14 +22,16 @@ type jobLoad struct {
 	workers     errgroup.Group
 	isStopping  atomic.Bool
 	failedCount atomic.Int64
+	// hasVersion4Nodes reports whether a node of version4Build may run.
+	hasVersion4Nodes func() bool
 }
 
-func (r *run) startJobLoad() (*jobLoad, error) {
+func (r *run) startJobLoad(hasVersion4Nodes func() bool) (*jobLoad, error) {
 	queue, err := jobqueue.New(jobqueue.Config{Prefix: r.keyPrefix + "jobs/", LeaseDuration: time.Hour})
 	if err != nil {
 		return nil, err
 	}
-	l := &jobLoad{run: r, queue: queue}
+	l := &jobLoad{run: r, queue: queue, hasVersion4Nodes: hasVersion4Nodes}
 	for worker := range jobWorkerCount {
 		l.workers.Go(func() error { return l.runWorker(fmt.Sprint("tenant-", worker)) })
 	}
@@ -92,12 +94,14 @@ func (l *jobLoad) commitOnce(body func(context.Context, *primakv.Txn) error) (er
 	attemptCount := 0
 	timeoutErr := l.waitUntil("a queue operation commits", func(ctx context.Context) error {
 		var latest *primakv.Txn
+		hadVersion4Nodes := l.hasVersion4Nodes()
 		err = l.session.client.Update(ctx, func(txn *primakv.Txn) error {
 			latest, attemptCount = txn, attemptCount+1
 			return body(ctx, txn)
 		})
-		// The reservation of an attempt that has lost its connection lasts until its timeout.
-		if errors.Is(err, jobqueue.ErrEmpty) && attemptCount > 1 {
+		// The reservation of an attempt that has lost its connection lasts until its timeout. A node of
+		// version4Build also skips a job whose entry is still locked.
+		if errors.Is(err, jobqueue.ErrEmpty) && (attemptCount > 1 || hadVersion4Nodes || l.hasVersion4Nodes()) {
 			return err
 		}
 		if err == nil || !isDocumentedFailure(err) {

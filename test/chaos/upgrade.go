@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/primakv/primakv/internal/clusterversion"
@@ -15,7 +16,10 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// The nodes and the old clients start as builds of upgradeSource.
+// The nodes and the old clients start as builds of the scenario's variant.
+
+// version4Suffix ends the name of each scenario that starts at version4Build, not at upgradeSource.
+const version4Suffix = "-from-version4"
 
 // lightRateDivisor gives an old client so small a share of the load that it sends its requests through one node.
 const lightRateDivisor = 10
@@ -25,9 +29,14 @@ const mixedDuration = 5 * time.Second
 
 func init() {
 	for _, name := range []string{"upgrade", "upgrade-contended", "upgrade-crashes"} {
-		scenarios = append(scenarios, scenario{name: name, nodeCount: 3, shardCount: 8, usesNodes: true, variant: upgradeSource, execute: func(r *run) error {
+		upgrade := scenario{name: name, nodeCount: 3, shardCount: 8, usesNodes: true, variant: upgradeSource, execute: func(r *run) error {
 			return (&rollingUpgrade{run: r, hasCrashes: name == "upgrade-crashes", usesClosedLoops: name == "upgrade"}).runUnderLoad()
-		}})
+		}}
+		scenarios = append(scenarios, upgrade)
+		if upgradeSource == releasedBuild {
+			upgrade.name, upgrade.variant = name+version4Suffix, version4Build
+			scenarios = append(scenarios, upgrade)
+		}
 	}
 }
 
@@ -38,6 +47,8 @@ type rollingUpgrade struct {
 	nextExecutable  string
 	oldClients      []*child
 	oldBenchmark    *oldBenchmark // Nil unless usesClosedLoops.
+
+	version4Nodes atomic.Uint64 // Has a bit for each node that may run version4Build.
 }
 
 // runUnderLoad upgrades, rolls back, upgrades and finalizes. Without crashes, no queue operation may fail, and no transaction of a closed loop.
@@ -68,7 +79,10 @@ func (u *rollingUpgrade) runUnderLoad() (err error) {
 	}
 	config.Seed = u.random.Uint64()
 	u.startWorkload(config)
-	jobs, err := u.startJobLoad()
+	if u.scenario.variant == version4Build {
+		u.version4Nodes.Store(1<<u.NodeCount - 1)
+	}
+	jobs, err := u.startJobLoad(func() bool { return u.version4Nodes.Load() != 0 })
 	if err != nil {
 		return err
 	}
@@ -134,13 +148,21 @@ func (u *rollingUpgrade) replaceBinariesSlowly(executable string) error {
 
 // replaceBinary restarts node. With crashes, the other binary opens a killed directory, and is killed in turn.
 func (u *rollingUpgrade) replaceBinary(node int, executable string) (err error) {
+	isVersion4 := u.scenario.variant == version4Build && executable == u.nodeExecutable
+	if isVersion4 {
+		u.version4Nodes.Or(1 << node)
+	}
 	u.cluster.SetExecutable(node, executable)
 	if u.hasCrashes {
 		err = errors.Join(u.crashNode(node, 0), sleep(u.ctx, drawDuration(u.random, 0, 500*time.Millisecond)), u.crashNode(node, 0))
 	} else {
 		err = u.restartNode(node)
 	}
-	return errors.Join(err, u.waitUntilReady(), u.writeToAllShards())
+	err = errors.Join(err, u.waitUntilReady(), u.writeToAllShards())
+	if !isVersion4 {
+		u.version4Nodes.And(^(1 << node))
+	}
+	return err
 }
 
 func (u *rollingUpgrade) checkReadinessProbes(ctx context.Context) error {

@@ -14,10 +14,21 @@ func TestRollingUpgrade(t *testing.T) {
 	if upgradeSource == releasedBuild {
 		slowtest.Require(t) // It also needs the Git history.
 	}
-	builder := &testBuilder
+	runUpgradeScenarios(t, "")
+}
+
+func TestRollingUpgradeFromVersion4(t *testing.T) {
+	if upgradeSource != releasedBuild {
+		t.Skip("the build tag nextversion upgrades only the current version")
+	}
+	slowtest.Require(t) // It also needs the Git history.
+	runUpgradeScenarios(t, version4Suffix)
+}
+
+func runUpgradeScenarios(t *testing.T, suffix string) {
 	for _, name := range []string{"upgrade", "upgrade-contended", "upgrade-crashes"} {
 		t.Run(name, func(t *testing.T) {
-			result, err := Run(t.Context(), Options{Scenario: name, Seed: 1, Builder: builder, ShardCount: 4, Rate: 200})
+			result, err := Run(t.Context(), Options{Scenario: name + suffix, Seed: 1, Builder: &testBuilder, ShardCount: 4, Rate: 200})
 			require.NoError(t, err)
 			require.Zero(t, result.Violations, result.String())
 			require.Positive(t, result.Figures["checked_txns"])
