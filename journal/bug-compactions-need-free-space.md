@@ -60,15 +60,19 @@ Both together might drain such a directory, so this is no proof that it cannot b
 
 ## After the merge with smaller tables
 
-[Smaller tables and a smaller base level](compaction-cost.md) changed the results of two tests. They narrowed one bug, and widened another.
+[Smaller tables and a smaller base level](compaction-cost.md) changed the results of two tests. They narrowed one bug, and widened another, which is now fixed.
 
 | test | what changed | now |
 | --- | --- | --- |
 | Deletions from before the disk filled: the bug no longer showed. | A flushed table overlaps about ten tables of level 0's target size, which now follows the memory limit. At the test's 16 MiB of engine memory, each compaction read at most 16 MiB. | At 1,280 MiB, one reads 40 MiB and does not fit. That is the expected failure, and the small case is a plain test. |
-| Twelve compactions: 135 MB remained, with a limit of 124. | The 80 MiB store now exceeds the base level, so the deletions overlap no table there. Pebble extends a compaction of level 0 up to the next such table, and so joined the deletions to a neighbour that did not fit. | The test has a table of the base level on both sides of each compaction, as it had before. |
+| Twelve compactions: 135 MB remained, with a limit of 124. | The 80 MiB store now exceeds the base level, so the deletions overlap no table there. Pebble extends a compaction of level 0 up to the next such table, and so joined the deletions to a neighbour that did not fit. | Fixed, as below. |
 
-**Open.** The second case is a bug that the previous release has too, for any store above its base level: with a base level of 64 MiB it fails `TestReclaimRunsBesideAnAdjacentCompactionThatDoesNotFit` in the same way.
-That level had up to 512 MiB, and now has 64 to 128, so **this is a regression for the stores in between**: the release passes the former setup of the test, and the merge does not.
-Pebble has no option against the extension, and the former base level would give up the gain of the smaller one for all writes.
+The previous release has the second bug too, for any store above its base level: with a base level of 64 MiB it failed in the same way. That level had up to 512 MiB, so the stores in between had regressed.
 
-**Wrong guess.** The empty base level was thought to divide the table of deletions. It does, but a store of 58 MiB without that level was reclaimed too.
+| option | decision |
+| --- | --- |
+| Separate the compactions in the test, and record a known issue. | Tried first, and rejected in a review: it changed the test's workload. |
+| Return to the former base level. | Not built. It writes 3.6 times the table bytes under the main job, and leaves the bug for larger stores. |
+| Report no available space to Pebble on a full disk. | Chosen. Pebble limits the extension to half of that space, which the 4 MiB of the neighbour just fitted, although a compaction may not use all of it. The test passes unchanged, and other disks are unaffected. |
+
+**Wrong guesses.** Pebble was thought to have no means against the extension. The empty base level was thought to divide the table of deletions. It does, but a store of 58 MiB without that level was reclaimed too.

@@ -121,10 +121,10 @@ func TestReclaimRunsBesideALevel0CompactionThatDoesNotFit(t *testing.T) {
 	require.Eventually(t, func() bool { return engine.config.Volume.GetSpace().FreeBytes > 15*mebibyte }, time.Minute, time.Millisecond)
 }
 
-// reclaimBesideFailingCompactions deletes space 1's keys beside spaceCount compactions of level 0 that do not fit.
-// It returns an error if these fail three times each before the deletions leave the tables. Each of separatorKeys
-// gets a table of the base level in each of those spaces.
-func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64, spaceCount SpaceID, separatorKeys ...string) error {
+// reclaimBesideFailingCompactions deletes space 1's keys beside 12 compactions of level 0 that do not fit. It returns
+// an error if these fail three times each before the deletions leave the tables.
+func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64) error {
+	const spaceCount SpaceID = 12
 	engine, disk := loadLargeDiskWithMemory(t, memoryLimit)
 	writeToSpaces := func(key string, value []byte) {
 		for id := range spaceCount {
@@ -135,9 +135,7 @@ func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64, spaceCount
 		engine.Flush()
 	}
 	// These tables separate the compactions but are no inputs, which Pebble would avoid after a failure.
-	for _, key := range separatorKeys {
-		writeToSpaces(key, nil)
-	}
+	writeToSpaces("separator", nil)
 	require.NoError(t, engine.db.Compact(t.Context(), getSpaceRegion(2).start, getSpaceRegion(1+spaceCount).end, false))
 	engine.scheduler.isEnabled.Store(false)
 	largeValue := make([]byte, 4*mebibyte)
@@ -152,16 +150,11 @@ func reclaimBesideFailingCompactions(t *testing.T, memoryLimit int64, spaceCount
 }
 
 func TestReclaimRunsBesideTwelveCompactionsThatDoNotFit(t *testing.T) {
-	require.NoError(t, reclaimBesideFailingCompactions(t, 128*mebibyte, 12, "before", "separator"))
-}
-
-// Pebble extends a compaction of level 0 up to the next table of the base level, and so over the deletions.
-func TestReclaimRunsBesideAnAdjacentCompactionThatDoesNotFit(t *testing.T) {
-	knownbug.Expect(t, reclaimBesideFailingCompactions(t, 128*mebibyte, 1, "separator"))
+	require.NoError(t, reclaimBesideFailingCompactions(t, 128*mebibyte))
 }
 
 func TestReclaimRunsBesideMoreFailingCompactionsThanMayWait(t *testing.T) {
-	knownbug.ExpectRace(t, reclaimBesideFailingCompactions(t, minMemoryLimit, 12, "before", "separator"))
+	knownbug.ExpectRace(t, reclaimBesideFailingCompactions(t, minMemoryLimit))
 }
 
 func TestSuspendedCompactionReleasesTheObsoleteTablesOfAFullDisk(t *testing.T) {
