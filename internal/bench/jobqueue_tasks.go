@@ -45,10 +45,12 @@ type heldAttempt struct {
 	readyAt, deadline    int64 // Unix nanoseconds. A deadline of 0 means none.
 	token                uint64
 	attempt, maxAttempts uint32
+	uncountedClaims      uint32
 }
 
 func newHeldAttempt(job jobqueue.Job, lease jobqueue.Lease) heldAttempt {
 	held := heldAttempt{readyAt: job.ReadyAt.UnixNano(), token: lease.Token, attempt: job.Attempt, maxAttempts: job.MaxAttempts}
+	held.uncountedClaims = lease.Attempt - job.Attempt
 	if !job.Deadline.IsZero() {
 		held.deadline = job.Deadline.UnixNano()
 	}
@@ -59,12 +61,12 @@ func newHeldAttempt(job jobqueue.Job, lease jobqueue.Lease) heldAttempt {
 func (t *task) getClaimedJob(tenant string) jobqueue.ClaimedJob {
 	job := jobqueue.Job{
 		ID: t.jobID, Tenant: tenant, Payload: getPayload(t.jobID), ReadyAt: time.Unix(0, t.held.readyAt),
-		MaxAttempts: t.held.maxAttempts, State: jobqueue.Running, Attempt: t.held.attempt,
+		MaxAttempts: t.held.maxAttempts, State: jobqueue.Running, Attempt: t.held.attempt, UncountedClaims: t.held.uncountedClaims,
 	}
 	if t.held.deadline != 0 {
 		job.Deadline = time.Unix(0, t.held.deadline)
 	}
-	lease := jobqueue.Lease{JobID: t.jobID, Tenant: tenant, Attempt: t.held.attempt, Expiry: time.Unix(0, t.time), Token: t.held.token}
+	lease := jobqueue.Lease{JobID: t.jobID, Tenant: tenant, Attempt: job.Attempt + job.UncountedClaims, Expiry: time.Unix(0, t.time), Token: t.held.token}
 	return jobqueue.ClaimedJob{Job: job, Lease: lease}
 }
 

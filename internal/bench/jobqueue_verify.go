@@ -142,7 +142,7 @@ func visitItems[T jobqueue.Job | jobqueue.Lease | jobqueue.Entry](items iter.Seq
 func (s *keySummary) addJob(job jobqueue.Job) error {
 	s.Recount[job.State].add(xxh3.HashString(job.Tenant), 1)
 	if job.State == jobqueue.Running {
-		s.RunningJobs.add(fingerprintJob(job.ID, job.Tenant, uint64(job.Attempt)), 1)
+		s.RunningJobs.add(fingerprintJob(job.ID, job.Tenant, uint64(job.Attempt+job.UncountedClaims)), 1)
 	} else {
 		s.Records.add(job.Entry(), 1)
 	}

@@ -193,3 +193,17 @@ func TestSettleTxnReportsEitherOutcome(t *testing.T) {
 		require.Equal(t, isCommitted, values[0] != nil)
 	}
 }
+
+func TestRunningJobWithAReleasedClaimMatchesItsLease(t *testing.T) {
+	job := jobqueue.Job{Tenant: "0", State: jobqueue.Running, Attempt: 1, UncountedClaims: 2}
+	job.Payload = getPayload(job.ID)
+	lease := jobqueue.Lease{Tenant: job.Tenant, Attempt: 3}
+	var summary keySummary
+	require.NoError(t, summary.addJob(job))
+	require.NoError(t, summary.addLease(lease))
+	require.Equal(t, summary.Leases, summary.RunningJobs)
+
+	claimed := (&task{held: newHeldAttempt(job, lease)}).getClaimedJob(job.Tenant)
+	require.Equal(t, lease.Attempt, claimed.Lease.Attempt)
+	require.Equal(t, job.UncountedClaims, claimed.Job.UncountedClaims)
+}
