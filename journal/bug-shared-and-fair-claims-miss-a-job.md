@@ -11,7 +11,7 @@
 **Fix.** A rotation records what each scan has shown, in three levels, and only an empty page without such a reservation ends a claim.
 
 **A wrong first version** waited for reservations without a bound. A key of another queue inside the index is reserved again by each scan that passes it, so the claim never ended.
-A claim now outlasts only the reservations that precede its final pass.
+A claim now outlasts only the reservations that precede its final pass. A bound of exactly their 500 ms failed 3 of 10 runs, since a leader ends them only at its next sweep, so it is 1 s.
 
 **Also fixed.** A batch of shared claims leased a job twice, under one token, if a recovery had left it two entries. `ClaimBatch` already removed the second.
 
