@@ -28,6 +28,11 @@ const (
 	minParallelRate = 1_500
 	// serialOverlapDelay is the overlap delay of a node that has no use for parallel ticks.
 	serialOverlapDelay = 500 * time.Microsecond
+	// lightOverlapDelay replaces it below minParallelRate and maxLightInputRate bytes per second. A
+	// timer that precedes the kernel's own next tick reprograms the hardware, which is slow in a
+	// virtual machine.
+	lightOverlapDelay = 10 * time.Millisecond
+	maxLightInputRate = 2 << 20
 )
 
 // pace is the timing of the ticks.
@@ -44,7 +49,8 @@ type tickLoad struct {
 	// senderCount is the number of connections that share the requests. It is the reciprocal of the
 	// probability that two requests have the same sender, so a rare sender hardly counts.
 	senderCount float64
-	pressure    int // See pressureGauge.
+	pressure    int     // See pressureGauge.
+	inputRate   float64 // In bytes per second.
 }
 
 // selectPace returns the pace for load. An interval adds latency to each hop, and so lowers the rate
@@ -60,6 +66,8 @@ func selectPace(load tickLoad) pace {
 		return pace{interval: interval, overlapDelay: interval}
 	case load.requestRate >= minParallelRate && load.pressure == 0:
 		return pace{}
+	case load.requestRate < minParallelRate && load.inputRate < maxLightInputRate:
+		return pace{overlapDelay: lightOverlapDelay}
 	}
 	return pace{overlapDelay: serialOverlapDelay}
 }
@@ -100,6 +108,7 @@ func (c *paceController) update(now time.Time) pace {
 type loadMeter struct {
 	windowStart  time.Duration
 	requestCount int
+	inputSize    int
 	// squareSum is the sum over the senders of their squared numbers of requests.
 	squareSum int
 }
@@ -127,6 +136,7 @@ func (m *loadMeter) tryEndWindow(now time.Duration) (tickLoad, bool) {
 	}
 	load := tickLoad{
 		requestRate: requestCount / elapsed.Seconds(),
+		inputRate:   float64(m.inputSize) / elapsed.Seconds(),
 		senderCount: requestCount * requestCount / float64(max(m.squareSum, 1)),
 	}
 	*m = loadMeter{windowStart: now}

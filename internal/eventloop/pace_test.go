@@ -8,22 +8,23 @@ import (
 )
 
 func TestPaceFollowsTheLoad(t *testing.T) {
-	serial, parallel := pace{overlapDelay: serialOverlapDelay}, pace{}
+	light, serial, parallel := pace{overlapDelay: lightOverlapDelay}, pace{overlapDelay: serialOverlapDelay}, pace{}
 	every := func(interval time.Duration) pace { return pace{interval, interval} }
 	for name, test := range map[string]struct {
 		load     tickLoad
 		expected pace
 	}{
-		"idle":                         {tickLoad{}, serial},
-		"one worker":                   {tickLoad{requestRate: 600, senderCount: 1}, serial},
+		"idle":                         {tickLoad{}, light},
+		"one worker":                   {tickLoad{requestRate: 600, senderCount: 1}, light},
+		"bulk load or follower":        {tickLoad{requestRate: 100, inputRate: 50 << 20}, serial},
 		"one busy sender":              {tickLoad{requestRate: 100_000, senderCount: 1}, parallel},
 		"few requests of many senders": {tickLoad{requestRate: 9_000, senderCount: 500}, parallel},
-		"few requests under pressure":  {tickLoad{9_000, 1, maxPressure}, serial},
-		"slight pressure":              {tickLoad{50_000, 1, 1}, serial},
-		"twelve busy senders":          {tickLoad{50_000, 12, 0}, every(12 * intervalPerSender)},
-		"many busy senders":            {tickLoad{50_000, 500, 0}, every(baseLimit)},
-		"many senders under pressure":  {tickLoad{50_000, 500, maxPressure}, every(maxInterval)},
-		"half the rate":                {tickLoad{16_000, 500, maxPressure}, every(maxInterval / 2)},
+		"few requests under pressure":  {tickLoad{9_000, 1, maxPressure, 0}, serial},
+		"slight pressure":              {tickLoad{50_000, 1, 1, 0}, serial},
+		"twelve busy senders":          {tickLoad{50_000, 12, 0, 0}, every(12 * intervalPerSender)},
+		"many busy senders":            {tickLoad{50_000, 500, 0, 0}, every(baseLimit)},
+		"many senders under pressure":  {tickLoad{50_000, 500, maxPressure, 0}, every(maxInterval)},
+		"half the rate":                {tickLoad{16_000, 500, maxPressure, 0}, every(maxInterval / 2)},
 	} {
 		require.Equal(t, test.expected, selectPace(test.load), name)
 	}

@@ -105,6 +105,7 @@ func (s *Socket) resumeReader() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.inputSize += s.turnSize
+	t.controller.meter.inputSize += s.turnSize
 	t.controller.recordRequests(&s.load, s.turnRequestCount)
 	switch {
 	case s.hasEnded || reason == leaveTick || s.descriptor < 0:
