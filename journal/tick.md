@@ -12,7 +12,9 @@ A prototype ran all loops on one goroutine, at an interval that followed the req
 - **Readers are coroutines** (`eventloop.Socket`, on `iter.Pull`). The code that reads frames, fragments and TLS records is the one that a client runs on a goroutine. A read without input returns to the tick,
   and a short read needs no second one. A reader that must wait for a memory budget moves to its own goroutine first. The switches cost 0.2% of the CPU time.
 - **Ticks overlap.** The goroutine that has waited for a tick runs it. If it is not back in time, another starts the next tick and shares the queue. There is no barrier and no count of threads.
-  A blocked batch delays other loops and sockets by one interval, or by 0.5 ms without one, so liveness needs no special case.
+  A blocked batch delays other loops and sockets by one interval, or by 0.5 ms without one, or by 10 ms under a light load. So liveness needs no special case.
+  Under 500 waits per second, the runtime may have no thread in its network poller during a tick. A batch that computes then delays the others until the next Go timer: 10 to 68 ms with the 100 ms of a node
+  that has requests, and up to 1 s otherwise. A `runtime.Gosched` after each such wait made that 2 to 8 ms, but its cost for idle nodes was not measured, and it is not used.
 - **Input is bounded.** A socket reads 128 KiB per turn, and the loops run after each MiB. The budgets for frames are unchanged.
 - **The end of a sync does not wait** for a tick, nor does a timer.
 - **The poller blocks in `epoll_wait`** from 500 waits per second, on a spare processor like the [log's writer](thread-wakeups.md).
@@ -43,7 +45,22 @@ the senders' interval and 100 ms with it, and compare the request rates of the s
 | 64 workers on one tenant | 1,933, 2,938, 2,708; 1,617, 3,119, 2,630 | 1,520, 1,080, 1,285; 1,617, 1,200, 1,259 | 8.3, 7.6, 8.6; 8.1, 8.0, 8.0 |
 | 1 worker | 199, 190, 189; 190, 177, 187 (worse) | 6,484, 6,868, 6,543; 6,896, 7,231, 6,872 | 4.6, 4.9, 5.1; 5.0, 5.3, 5.0 |
 
-Idle nodes use the same 0.1 cores.
+Idle nodes use the same 0.1 cores. These runs preceded the longer overlap delay of a light load. The next ones include it, and compare with 2670944d, so they include other changes too.
+The host withheld CPUs in the second and third pair: 71 and 106 s of waiting in the old runs, and 44 and 133 s in the new ones, against 3 and 1 s in the first.
+
+| 2670944d; with the tick | txn/s | server µs | p50 ms |
+| --- | --- | --- | --- |
+| 12 clients | 12,500 | 523, 500, 430; 355, 333, 321 | 12.2, 26, 44; 13.5, 17, 26 |
+| the same with TLS | 12,500 | 550, 516, 441; 337, 346, 349 | 13.0, 25, 45; 15.5, 17, 24 |
+| 1 worker | 175, 161, 190; 190, 160, 116 | 6,953, 7,397, 6,320; 6,337, 7,456, 9,118 | 5.3, 5.8, 4.9; 5.0, 5.8, 8.1 |
+| 32 workers | 3,671, 3,413, 3,916; 4,402, 3,890, 3,033 | 1,240, 1,379, 1,179; 1,263, 1,483, 1,548 | 7.6, 8.3, 7.1; 6.3, 7.1, 9.5 |
+| 256 workers | 14,520, 10,195, 14,843; 18,695, 11,947, 8,961 | 438, 490, 351; 386, 461, 521 | 15, 22, 14; 11, 19, 26 |
+| 896 workers | 35,137, 27,878, 36,181; 38,314, 32,709, 26,231 | 249, 259, 205; 229, 238, 250 | 20, 28, 20; 19, 23, 30 |
+
+The third pair is worse in every closed loop. Three earlier pairs, without the trial, had the same pattern: the two on a quiet host gained 11 to 17%, 18 to 28% and 5 to 10% with 32, 256 and 896 workers,
+and the third, with 78 s of waiting against 150, lost up to 35%. Both times the new run had the most waiting, so the runs do not show whether ticks suffer more from a starved host.
+
+The trial costs the open loop a part of its gain: without it, 12 clients needed 320 and 302 µs on a quiet host.
 
 ### Where the time goes
 
@@ -81,6 +98,7 @@ Single runs of 3 s, unless several are given. Compare only within a row.
 | a blocking poller | 1 worker, txn/s | 193, 191 | 211, 204, 188, 194 |
 | | 32 workers | 3,736, 3,930 | 4,119, 3,817 |
 | an interval of 1 ms, with the nodes on 3 CPUs | 896 workers, txn/s | 17,560 | 20,901 |
+| an overlap delay of 20 ms under a light load, against 0.5 | 1 worker, mean of 12 runs: txn/s; µs | 196; 6,690 | 200; 6,250. Without ticks: 204; 6,280 |
 | the trial | 256 workers on 12 clients, against the start | -20%, -25% | +18%, 0%, 0% |
 
 ## What stays

@@ -81,9 +81,6 @@ func newPoller() (*poller, error) {
 	}
 	p.pollGate = func(uintptr) bool {
 		p.collectEvents()
-		if len(p.events) == 0 {
-			p.setGate(true)
-		}
 		return len(p.events) > 0
 	}
 	var expiryCount [8]byte
@@ -179,6 +176,9 @@ func (p *poller) storeEvents(count uintptr, errno syscall.Errno) {
 // waitForEvents is collectEvents, but waits for an event or an interrupt.
 func (p *poller) waitForEvents() {
 	if !p.blocker.tryWait(p.blockForEvents) {
+		// This must precede the first collectEvents. Enabling the gate does not announce an event that
+		// has arrived while it was disabled, because socketSet is never taken from its ready list.
+		p.setGate(true)
 		_ = p.gate.raw.Read(p.pollGate) // It fails only after close.
 	}
 }

@@ -26,7 +26,8 @@ const (
 // tick itself. If it is not back after pace.overlapDelay, a second goroutine takes the role, starts
 // the next tick and shares the remaining tasks. So a node uses as many threads as its load needs.
 // A long or blocked task delays the others only by that delay: the oracle keeps answering, and no
-// other connection falls silent, which its peer would take for a dead one.
+// other connection falls silent, which its peer would take for a dead one. In a nearly idle process,
+// the Go runtime may notice the end of that delay only with its next timer.
 type Ticker struct {
 	poller       *poller
 	overlapTimer Timer
