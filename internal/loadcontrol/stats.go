@@ -26,7 +26,7 @@ type ShardStats struct {
 	IsSuspended bool // The group has no responsive leader.
 }
 
-// queueCounters records the waits, refusals and round trips of an admissionQueue.
+// queueCounters is the part of an admissionQueue that only ShardStats reads.
 type queueCounters struct {
 	waitCount, refusalCount uint64
 	waitTime                time.Duration
@@ -41,8 +41,6 @@ func (c *queueCounters) recordWait(waited time.Duration) {
 func (c *queueCounters) recordRefusals(count int, now time.Duration) {
 	c.refusalCount, c.sheddingEnd = c.refusalCount+uint64(count), now+sheddingMemory
 }
-
-func (c *queueCounters) isRefusing(now time.Duration) bool { return now < c.sheddingEnd }
 
 func (c *queueCounters) recordRoundTrip(roundTrip, now time.Duration) {
 	c.roundTrip, c.answeredAt = c.roundTrip+(roundTrip-c.roundTrip)/roundTripWeight, now
@@ -72,6 +70,6 @@ func (q *admissionQueue) addStats(stats *ShardStats) {
 	if now-counters.answeredAt <= maxDelayAge {
 		stats.RoundTrip = max(stats.RoundTrip, counters.roundTrip)
 	}
-	stats.IsShedding = stats.IsShedding || counters.isRefusing(now)
+	stats.IsShedding = stats.IsShedding || now < counters.sheddingEnd
 	stats.IsSuspended = stats.IsSuspended || q.isSuspended
 }
