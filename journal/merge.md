@@ -1,0 +1,54 @@
+# The merge of the release and the unreleased features
+
+The release, 6de2e5db, had about 200 fixes. 951f97ec had the queue service, splits, tenants and speed work. Both descend from c4ec086.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Port one feature at a time. | Not tried. 951f97ec is one commit, and its features depend on each other. |
+| Merge everything, and then check each area against both parents. | Chosen. 2670944d resolves 249 conflicts. It built and ran the main job, but 33 tests failed, and it was unsafe. |
+
+## What the conflicts did not show
+
+Passing tests and resolved conflicts proved little. These defects compiled, and most came from a new path that bypassed a fix of the release.
+
+| defect of 2670944d | entry |
+| --- | --- |
+| Released clients that delegate hung. | [version-5-adapter](version-5-adapter.md) |
+| An upgraded node blocked itself under an old metadata leader, so a rolling upgrade never ended. | [health-in-a-mixed-cluster](health-in-a-mixed-cluster.md) |
+| Probes lacked the metadata commit, which guards against old disk copies. | [health-probes-at-each-tick](health-probes-at-each-tick.md) |
+| Each outgoing snapshot leaked a slot. | [bug-snapshot-slots-leak](bug-snapshot-slots-leak.md) |
+| A released worker could kill a job of the new format. | [queue-released-workers](queue-released-workers.md) |
+| Shared and fair claims reported `ErrEmpty` beside a job. | [bug-shared-and-fair-claims-miss-a-job](bug-shared-and-fair-claims-miss-a-job.md) |
+| After a split, a lost outcome was reported as aborted. | [bug-split-forgets-a-lost-outcome](bug-split-forgets-a-lost-outcome.md) |
+| A rollback cleared the restart marker. | [bug-rollback-clears-the-restart-marker](bug-rollback-clears-the-restart-marker.md) |
+| All nodes panicked when one failed during fair claims. | [independent-check-of-the-merge](independent-check-of-the-merge.md) |
+
+Two failing tests were first taken for wrong tests, and relaxed. An independent check refused that, and both times the system was wrong:
+[elections multiplied a cooldown](bug-elections-multiply-the-cooldown.md), and a full disk [expanded its compactions](storage-after-the-merge.md). Both tests have the release's text again.
+
+## Tests of removed mechanisms
+
+Renamed tests are not listed.
+
+| mechanism | tests that left with it | what remains |
+| --- | --- | --- |
+| quiescent shards | The five of `multiraft/quiescence_test.go`. | `TestFirstWriteToAnIdleShard…` |
+| probes on Raft messages, and idle links | `TestOnlyIdleLinksHaveStandaloneProbes` | `TestSilenceOfAPeerCountsFromItsLastAnswer` |
+| the oracle's clock, and its confirmation by the client | Those of `continuity/oracleclock`, `TestConditionFailsOnlyAfterAConfirmationIfTheOracleShowsLostTime`, `TestForwardedReadKeepsADisagreementWithItsOrigin`, `TestLateReadIsRepeatedOnceWithAConfirmation`, and four that the release had removed. | A quorum confirms each read. |
+| the second lock limit of followers | `TestLowerLimitOfAFollowerBoundsTheGrants`, `TestChargedLocksCountTowardTheLowerLimitOfAWaiter`, `TestLeaderKnowsTheLowestLockLimitOfItsFollowers` | `TestLowerLimitOfAPeerBoundsSmallLocksAndBothOverdrafts` |
+| `primary_shards` | `TestEmptyScanNamesThePrimaryShardsOfLastingLocksInItsRange`, `TestEmptyScanReportsOnlyPrimaryShardsWithoutAResponseSinceItsStart` | The tests of `has_unresolved_lock`. |
+| demotions without a backoff | `TestVoterThatFailsAgainIsDemotedAsSoon` | The release's timers, with a test of both. |
+| lingers on a node's connections | `TestOnlyCallsStartALinger` | The [tick](tick.md). |
+| the delegate, client windows, and the earlier health verdicts, write throttle, heap waits and snapshot slots | 62 tests of c4ec086 that 951f97ec had removed or renamed with them. | The tests of their successors. The seven that the release added for the delegate now test the proxy. |
+
+## Tests whose setup changed
+
+| test | change and reason |
+| --- | --- |
+| `TestContentionScripts`, two-phase inserts | Its limit of 32 per second depended on the drawn latencies, and the release misses it on other seeds. It now needs 84% of the run's own baseline, above an absolute floor. |
+| `TestRecoverKeepsOldKeysWhereverTheSurvivorStopsInItsSplits` | 200 seeds instead of 40. Only 19 of 400 reach the branch that it must cover, and 17 at 951f97ec. |
+| `TestLatencyRecoversFromPacketLossWithinThreeSeconds` | An expected failure that one seed in 24 shows, on both parents. It now uses such a seed. |
+| `TestGatewayCommitsOfDistinctKeysForAnUnavailableShardStayWithinTheMemoryLimit` | Its probes began 7 s before their commits, and became too old on a busy machine. `Begin` now shares the commit's timeout. |
+| the simulator's faults | No further disk is lost while a recovered group has a single voter, which is the only copy. |
