@@ -26,7 +26,7 @@ Passing tests and resolved conflicts proved little. These defects compiled, and 
 | All nodes panicked when one failed during fair claims. | [independent-check-of-the-merge](independent-check-of-the-merge.md) |
 
 Two failing tests were first taken for wrong tests, and relaxed. An independent check refused that, and both times the system was wrong:
-[elections multiplied a cooldown](bug-elections-multiply-the-cooldown.md), and a full disk [expanded its compactions](storage-after-the-merge.md). Both tests have the release's text again.
+[elections multiplied a cooldown](bug-elections-multiply-the-cooldown.md), and a full disk [expanded its compactions](bug-compactions-need-free-space.md). Both tests have the release's text again.
 
 ## Tests of removed mechanisms
 
