@@ -66,6 +66,7 @@ Every run is listed. Clusters have 3 nodes unless stated. From 920004 on, all ru
 | 920023 | d2108d4a | mixed faults, backups | 79,153 | 53,714 | 32 | 19 | 3,095 | pass |
 | 920024 | 2c8f2645 | 2,843 cancellations, cuts, kills, pauses | 121,481 | 90,659 | 20 | 9 | 11,582 | pass |
 | 920025 | 120ad008 | kills, cuts, lost disks, recoveries, backups | 43,751 | 30,735 | 21 | 12 | 2,132 | pass |
+| 920026 | ca7e4363 | 112 callers, kills, cuts, pauses, lost disks | 232,370 | 115,493 | 15 | 9 | 2,405 | pass |
 
 - **Error A.** The checker forbade any `ErrConflict` beside its resolvers, but the manual permits one after a split. That one error is now exempt. Those runs had no other violation.
 - **Error B.** After a recovery to one node, `.ready` of `status` is true before the replacements have joined. The checker then restarted the only replica, which is a known outage.
