@@ -28,6 +28,23 @@ Passing tests and resolved conflicts proved little. These defects compiled, and 
 Two failing tests were first taken for wrong tests, and relaxed. An independent check refused that, and both times the system was wrong:
 [elections multiplied a cooldown](bug-elections-multiply-the-cooldown.md), and a full disk [expanded its compactions](bug-compactions-need-free-space.md). Both tests have the release's text again.
 
+## Cost
+
+`shapes three-nodes` with 896 workers for 20 s, on 12 + 4 CPUs of an otherwise idle virtual machine. The three builds alternated. The merge is ada46834, which includes the [tick](tick.md).
+Every run verified, and none had a failure.
+
+| shards | build | txn/s | server µs | client µs | p99 ms | allocations per txn | stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | 6de2e5db | 33,775; 39,145; 32,901 | 312; 265; 310 | 82; 73; 88 | 46; 35; 44 | 178; 181; 180 | 0; 0; 0.03 |
+| | 951f97ec | 53,613; 56,948; 50,846 | 158; 143; 160 | 58; 55; 61 | 30; 27; 31 | 35; 34; 36 | 0; 0; 0.15 |
+| | the merge | 47,094; 44,983; 35,889 | 198; 208; 250 | 65; 67; 84 | 31; 33; 44 | 89; 91; 103 | 0; 0.02; 0.58 |
+| 128 | 6de2e5db | 21,649; 23,035; 18,996 | 504; 475; 568 | 103; 99; 118 | 71; 66; 79 | 590; 590; 592 | 0; 0; 0.07 |
+| | 951f97ec | 40,452; 39,449; 29,038 | 254; 263; 361 | 65; 66; 89 | 43; 45; 58 | 211; 219; 260 | 0; 0; 0.12 |
+| | the merge | 29,703; 20,583; 20,156 | 342; 480; 500 | 85; 119; 120 | 53; 79; 86 | 469; 475; 468 | 0; 0.17; 0.44 |
+
+With 16 shards, the merge's median needs 70% of the release's CPU time. With 128, only its undisturbed run is faster than the release, so this series establishes no gain there.
+951f97ec is faster in both. It confirms no read with a quorum and syncs once, which probably explains that; the shares were not measured.
+
 ## Tests of removed mechanisms
 
 Renamed tests are not listed.
