@@ -11,7 +11,7 @@ import (
 	"github.com/primakv/primakv/internal/wire"
 )
 
-// The alert of docs/operations.md compares the serving leaders with primakv_group_count, because a group has no series without a live replica.
+// The alert of docs/monitoring.md compares the serving leaders with primakv_group_count, because a group has no series without a live replica.
 func TestMetricsShowAShardWithoutAnyLiveReplica(t *testing.T) {
 	t.Parallel()
 	const nodeCount, shardCount = 9, 9
