@@ -45,6 +45,17 @@ Every run verified, and none had a failure.
 With 16 shards, the merge's median needs 70% of the release's CPU time. With 128, only its undisturbed run is faster than the release, so this series establishes no gain there.
 951f97ec is faster in both. It confirms no read with a quorum and syncs once, which probably explains that; the shares were not measured.
 
+A second series of three alternating runs lost at most 0.08 cores to its host. It compares cd318dcd with the release and with the first merge, 2670944d.
+
+| shape | build | txn/s | server µs | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| 128 shards, 896 workers, 15 s | 6de2e5db | 18,566; 21,346; 18,462 | 590; 511; 592 | 42; 37; 43 | 90; 73; 82 |
+| | 2670944d | 25,029; 26,511; 21,301 | 423; 401; 498 | 29; 27; 34 | 70; 62; 82 |
+| | cd318dcd | 28,764; 24,783; 25,803 | 357; 414; 398 | 24; 28; 27 | 55; 62; 61 |
+| 8 shards, 12 clients, 10 s | 6de2e5db | 12,500 offered | 750; 754; 749 | 13.8; 14.4; 14.6 | 25; 27; 27 |
+| | 2670944d | | 538; 526; 516 | 10.7; 10.7; 10.6 | 24; 23; 22 |
+| | cd318dcd | | 383; 383; 386 | 11.5; 12.8; 11.6 | 25; 29; 25 |
+
 ## Tests of removed mechanisms
 
 Renamed tests are not listed.

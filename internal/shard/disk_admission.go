@@ -8,6 +8,7 @@ import (
 	"github.com/primakv/primakv/internal/multiraft"
 	"github.com/primakv/primakv/internal/mvcc"
 	"github.com/primakv/primakv/internal/rpc"
+	"github.com/primakv/primakv/internal/shard/state"
 	"github.com/primakv/primakv/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
 			return false
 		}
 		if l.measureGrowth(prewrite) > allowance {
-			l.refuseAfterDelay(*r, rpc.Errorf(wire.ErrorCode_DISK_FULL, "cannot add data, because %v; delete data, or add disk space or nodes", disk))
+			l.refuseGrowth(*r, prewrite, disk)
 			return false
 		}
 	}
@@ -57,6 +58,22 @@ func (l *leader) admitToDisk(r *request, prewrite *wire.PrewriteRequest) bool {
 		return false
 	}
 	return r.isPaced || l.pacePrewrite(r, disk.GetWriteTime(max(size, l.measureUndo(prewrite, level))+prewriteDiskOverhead))
+}
+
+// refuseGrowth refuses a prewrite that would add too much data. If one of its keys was written after
+// its read, the error is a conflict: the put of a value that another transaction has since deleted
+// measures as growth, but it cannot commit, and the rerun may add nothing.
+func (l *leader) refuseGrowth(r request, prewrite *wire.PrewriteRequest, disk diskspace.ReplicaDisk) {
+	for _, mutation := range prewrite.Mutations {
+		canConflict := !mutation.Blind && mutation.Operation != wire.Operation_ADD
+		if canConflict && l.isWrittenAfter(mutation.Key, state.GetReadTS(prewrite, mutation)) {
+			reason := "was written after the transaction started"
+			l.refuse(r, state.NewConflictError(prewrite.StartTs, mutation.Key, reason))
+			return
+		}
+	}
+	l.refuseAfterDelay(r, rpc.Errorf(wire.ErrorCode_DISK_FULL,
+		"cannot add data, because %v; delete data, or add disk space or nodes", disk))
 }
 
 // pacePrewrite reports whether r, which takes writeTime of the shard's rate, may continue at once. It refuses nothing
@@ -103,8 +120,8 @@ func listMutatedKeys(prewrite *wire.PrewriteRequest) (keys [][]byte) {
 	return keys
 }
 
-// measureGrowth returns the bytes that prewrite stores beyond those that it replaces or deletes. It returns 0 if a put meets an
-// undecided lock, whose value may be the one that it replaces: the prewrite stops at that lock, and is measured again afterward.
+// measureGrowth returns the bytes that prewrite stores beyond those that it replaces or deletes. It returns 0 if a put or a
+// deletion meets an undecided lock, whose value may be the one that it removes: the prewrite stops at that lock, and is measured again afterward.
 func (l *leader) measureGrowth(prewrite *wire.PrewriteRequest) (growth int) {
 	defer l.responses.clearValues()
 	latest := l.responses.addValue()
@@ -113,7 +130,7 @@ func (l *leader) measureGrowth(prewrite *wire.PrewriteRequest) (growth int) {
 			growth += len(mutation.Key) + len(mutation.Value)
 		}
 		switch undecided := l.readKey(mutation.Key, math.MaxUint64, latest); {
-		case undecided != nil && mutation.Operation == wire.Operation_PUT:
+		case undecided != nil && mutation.Operation != wire.Operation_ADD:
 			return 0
 		case latest.Found:
 			growth -= len(mutation.Key) + len(latest.Value)

@@ -86,6 +86,29 @@ func TestDiskLevelsLimitGrowth(t *testing.T) {
 	}
 }
 
+func TestOverwriteOfAValueDeletedSinceItsReadConflictsOnAFullDisk(t *testing.T) {
+	value := strings.Repeat("y", 400)
+	h := newDiskHarness(t, criticalMebibytes, len(value))
+	require.Contains(t, h.sendPrewrite(0, "txn=30 delete=(a)"), "prepared")
+	require.Contains(t, h.runLine("commit txn=30 at=40"), "committed")
+	require.Contains(t, h.sendPrewrite(300, "txn=20 put=(a:"+value+")"), "CONFLICT")
+	require.Contains(t, h.sendPrewrite(300, "txn=50 put=(a:"+value+")"), "DISK_FULL")
+}
+
+func TestMoveOfALockedValueWaitsForItsOutcomeOnAFullDisk(t *testing.T) {
+	value := strings.Repeat("y", 400)
+	for decision, expected := range map[string]string{
+		"commit txn=20 at=25": "prewrite 30: prepared",
+		"abort txn=20":        "DISK_FULL",
+	} {
+		h := newDiskHarness(t, lowMebibytes, 3)
+		require.Contains(t, h.sendPrewrite(0, "txn=20 put=(c:"+value+")"), "prepared")
+		h.disk.Space = &wire.DiskSpace{FreeBytes: criticalMebibytes << 20, ReserveBytes: 300 << 20}
+		require.Empty(t, h.sendPrewrite(300, "txn=30 put=(b:"+value+") delete=(c)"))
+		require.Contains(t, h.runLine(decision)+h.runLine("sleep ms=50"), expected)
+	}
+}
+
 func TestExhaustedDiskAdmitsDecisionsAndRepeatedPrewrites(t *testing.T) {
 	h := newDiskHarness(t, lowMebibytes, 3)
 	require.Contains(t, h.sendPrewrite(0, "txn=20 put=(b:y)"), "prepared")
